@@ -32,7 +32,9 @@ std::string get_role_name(const Consensus& consensus) {
 }  // namespace
 
 Replica::Replica(ReplicaOptions options, Environment& environment)
-    : components_(std::make_unique<ReplicaComponents>(std::move(options), environment)) {
+    : components_(std::make_unique<ReplicaComponents>(std::move(options), environment)) {}
+
+void Replica::load_ledger() {
   components_->consensus.load_configuration(components_->runtime.options.genesis.get_voters());
   components_->recovery.load_latest_recovery();
   components_->snapshotter.restore_snapshot(*get_configurations());

@@ -22,9 +22,12 @@ struct ReplicaComponents;
 // The environment must finish or drop all jobs and callbacks before it destroys the replica.
 class Replica {
  public:
-  // Loads the signer state and replays the log, synchronously.
+  // Loads the signer state.
   Replica(ReplicaOptions options, Environment& environment);
   ~Replica();
+  // Loads the snapshot and replays the log, synchronously. Call it once, before any other method. Jobs can
+  // still be running when it throws.
+  void load_ledger();
 
   // `sender` is authenticated. `message` is untrusted.
   void handle_message(ReplicaId sender, const SharedBytes& message);

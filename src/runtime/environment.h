@@ -52,8 +52,8 @@ class Environment {
   virtual ~Environment() = default;
 
   virtual void submit_job(JobQueue queue, Job job) = 0;
-  // For jobs of JobQueue::pool, and for the start: a ParallelLoop on the calling thread and up to
-  // `helper_count` others of that queue.
+  // For jobs, and for the start: a ParallelLoop on the calling thread and up to `helper_count` others of
+  // JobQueue::pool.
   virtual void run_parallel_loop(size_t count, size_t helper_count, const LoopBody& body) = 0;
   virtual void schedule_callback(Duration delay, Completion callback) = 0;
   // For a callback that clients' batches would wait for anyway. Until it runs, they need not wake the replica

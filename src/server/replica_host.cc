@@ -80,7 +80,10 @@ TransportHandlers ReplicaHost::create_transport_handlers() {
 }
 
 void ReplicaHost::start_replica() {
-  replica_ = std::make_unique<Replica>(config_.replica, static_cast<Environment&>(*this));
+  auto replica = std::make_unique<Replica>(config_.replica, static_cast<Environment&>(*this));
+  // The jobs of an aborted replay use `replica` until the process ends or reloads, so nothing may destroy it.
+  run_or_exit([&] { replica->load_ledger(); });
+  replica_ = std::move(replica);
   publish_configurations();
   replica_thread_ = start_named_thread("replica", ThreadClass::relay,
                                        [this] { run_or_exit([this] { loop_.run_loop(); }); });
@@ -175,7 +178,7 @@ void ReplicaHost::register_keys(const Configuration& configuration) {
 void ReplicaHost::apply_configuration(std::shared_ptr<const Configuration> configuration) {
   start_announcer_ = {};
   register_keys(*configuration);
-  // Before the transport admits a new replica. The constructor of Replica calls this too.
+  // Before the transport admits a new replica. Replica::load_ledger calls this too.
   if (replica_) publish_configurations();
   transport_.apply_configuration(configuration);
   callers_.apply_configuration(*configuration);

@@ -1,5 +1,7 @@
 #include "snapshot/piece_store.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <atomic>
 #include <mutex>
@@ -29,6 +31,7 @@ struct PieceStore::State {
   std::mutex mutex;  // Guards the rest.
   std::set<PieceId> damaged_pieces;
   std::set<std::string> temporary_names;  // Of the writes in progress.
+  std::set<std::string> unverified_names;
 };
 
 namespace {
@@ -100,6 +103,7 @@ void PieceStore::write_piece(const PieceId& id, ByteView content) const {
   state.change_damaged_pieces([&](std::set<PieceId>& damaged_pieces) {
     damaged_pieces.erase(id);
     state.temporary_names.erase(temporary_name);
+    state.unverified_names.erase(to_hex(id.digest));
   });
 }
 
@@ -168,6 +172,32 @@ Bytes PieceStore::read_range(const PieceId& id, uint64_t offset, size_t size) co
     if (error.get_code() == ErrorCode::io_failure) throw;
     throw_error(ErrorCode::corrupt_data, "snapshot piece {}: {}", to_hex(id.digest), error.what());
   }
+}
+
+void PieceStore::mark_all_unverified() const {
+  const std::vector<std::string> names = state_->file_system.list_directory(state_->directory);
+  const std::lock_guard lock(state_->mutex);
+  state_->unverified_names = {names.begin(), names.end()};
+}
+
+std::vector<PieceId> PieceStore::list_unverified_pieces(const std::set<PieceId>& pieces) const {
+  const std::lock_guard lock(state_->mutex);
+  std::vector<PieceId> unverified_pieces;
+  std::ranges::copy_if(pieces, std::back_inserter(unverified_pieces), [&](const PieceId& id) {
+    return state_->unverified_names.contains(to_hex(id.digest));
+  });
+  return unverified_pieces;
+}
+
+void PieceStore::verify_piece(const PieceId& id) const {
+  try {
+    read_piece(id);
+  } catch (const Error& error) {
+    if (error.get_code() == ErrorCode::io_failure) throw;
+    if (error.get_code() == ErrorCode::corrupt_data) spdlog::error("{}", error.what());
+  }
+  const std::lock_guard lock(state_->mutex);
+  state_->unverified_names.erase(to_hex(id.digest));
 }
 
 void PieceStore::mark_damaged(const PieceId& id) const {

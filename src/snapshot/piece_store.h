@@ -44,6 +44,12 @@ class PieceStore {
   uint64_t get_write_count() const;
   uint64_t get_written_bytes() const;
 
+  // After it, each existing piece is unverified until it is rewritten or verify_piece has read it.
+  void mark_all_unverified() const;
+  std::vector<PieceId> list_unverified_pieces(const std::set<PieceId>& pieces) const;
+  // Removes the piece if its content does not match `id`.
+  void verify_piece(const PieceId& id) const;
+
   // A damaged piece keeps its file until a peer's copy replaces it, so that a restart still finds a
   // complete snapshot.
   void mark_damaged(const PieceId& id) const;

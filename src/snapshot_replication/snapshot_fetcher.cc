@@ -198,12 +198,20 @@ void SnapshotFetcher::store_manifest(AssembledPiece piece) {
 
 // The key directory comes first. Until it names the runs, those of an earlier download must not be removed.
 Completion SnapshotFetcher::plan_requests(SnapshotStore& store, CertifiedSnapshot certified) {
+  const PieceStore& pieces = store.get_pieces();
+  const auto list_missing_pieces = [&](const std::set<PieceId>& ids) {
+    const std::vector<PieceId> unverified = pieces.list_unverified_pieces(ids);
+    runtime_.environment.run_parallel_loop(unverified.size(), unverified.size() / 2,
+                                           [&](size_t index) { pieces.verify_piece(unverified[index]); });
+    return pieces.list_missing_pieces(ids);
+  };
   std::vector<PieceId> missing_pieces;
   if (const KeyDirectory& keys = certified.snapshot->manifest.keys; !keys.is_loaded()) {
-    missing_pieces = store.get_pieces().list_missing_pieces({keys.pieces.begin(), keys.pieces.end()});
+    missing_pieces = list_missing_pieces({keys.pieces.begin(), keys.pieces.end()});
     if (missing_pieces.empty()) certified = store.load_key_directory(certified);
   }
-  if (missing_pieces.empty()) missing_pieces = store.list_missing_pieces(*certified.snapshot);
+  if (missing_pieces.empty())
+    missing_pieces = list_missing_pieces(certified.snapshot->manifest.list_pieces());
   return [this, certified, missing_pieces] {
     download_->certified = certified;
     request_pieces(missing_pieces);

@@ -87,19 +87,20 @@ void Snapshotter::restore_snapshot(const ConfigurationHistory& known) {
   store_.get_pieces().restore_unreadable_pieces();
   try {
     certified = store_.read_certified(known);
-    if (!certified) {
+    if (certified) {
+      reject_discarded_certificate(known, *certified);
+      loaded = store_.load_snapshot(certified->snapshot, runtime_.environment.draw_random_number());
+    } else {
       has_unusable_snapshot_ = store_.get_pieces().has_any_piece();
-      return;
     }
-    reject_discarded_certificate(known, *certified);
-    loaded = store_.load_snapshot(certified->snapshot, runtime_.environment.draw_random_number());
   } catch (const Error& error) {
     if (error.get_code() == ErrorCode::io_failure) throw;
     spdlog::error("the stored snapshot is unusable: {}", error.what());
     has_unusable_snapshot_ = true;
     runtime_.environment.increment_counter("stored_snapshot_invalid");
-    return;
   }
+  // A replay that follows a fetch cannot repair a run, so each damaged one would cost another reload.
+  if (!loaded) return store_.get_pieces().mark_all_unverified();
   prepare_replay(*certified, std::move(*loaded), {});
   runtime_.environment.increment_counter("snapshot_restored");
 }

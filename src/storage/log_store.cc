@@ -305,7 +305,8 @@ struct LogStore::State {
     if (successor == log_files.begin())
       throw_error(ErrorCode::not_found, "the log starts after index {}", index);
     const LogIndex log_file = *std::prev(successor);
-    if (log_file == active_log_file) {
+    // An aborted replay leaves no active file.
+    if (log_file == active_log_file && active_file) {
       return {active_file, log_file, active_table.find_offset(index), synced_offset};
     }
     const auto cached = std::ranges::find(cached_tables, log_file, &CachedTable::log_file);

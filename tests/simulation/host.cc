@@ -82,7 +82,11 @@ void SimulatedHost::start_process() {
                              .queues = JobQueues(context_.get_random(), latencies_, schedule_task)});
   failure_count_at_start_ = disk_.get_injected_failure_count();
   Environment& environment = *this;
-  run_task([&] { process_->replica = std::make_unique<Replica>(options_, environment); });
+  run_task([&] {
+    auto replica = std::make_unique<Replica>(options_, environment);
+    replica->load_ledger();
+    process_->replica = std::move(replica);
+  });
 }
 
 void SimulatedHost::crash_process(CrashKind kind) {

@@ -418,6 +418,57 @@ LEMARK_SCENARIO(edited_run_that_the_replay_needs_is_repaired, 3) {
   script.commit_transfer();
 }
 
+// The log after the snapshot holds a retry, and does not reach back to genesis. Seed 1 damages every piece.
+LEMARK_SCENARIO(any_damaged_pieces_cost_at_most_one_reload, 40) {
+  start_cluster_with_snapshots(script);
+  const Timestamp created_at = script.make_batch()->items[0].fields.created_at;
+  std::vector<TestTransfer> transfers;
+  for (int count = 0; count < 3; ++count) {
+    transfers.push_back({.reference = std::to_string(count), .created_at = created_at});
+    script.commit_batch(make_test_batch("bank01", {transfers.back()}));
+    grow_ledger(script);
+  }
+  transfers.push_back({.reference = "other", .created_at = created_at});
+  const SharedBatch retries = make_test_batch("bank01", transfers);
+  const EntryId id = get_first_leaf(script.commit_batch(retries)).id;
+  script.wait_until_converged();
+  script.crash_replicas(make_set({2}), CrashKind::kill);
+
+  SimulatedHost& host = script.get_host(2);
+  host.mark_data_corrupted();
+  SimulatedFileSystem& disk = host.get_disk();
+  const std::filesystem::path directory = host.get_options().data_directory;
+  disk.remove_file(directory / "log" / format_log_file_name(1));
+  RandomSource random(script.get_options().seed);
+  const uint64_t damage_period = 1 + (script.get_options().seed - 1) % 5;
+  for (const std::string& name : disk.list_directory(directory / "snapshots/pieces")) {
+    if (random.draw_number() % damage_period != 0) continue;
+    const std::filesystem::path path = directory / "snapshots/pieces" / name;
+    const auto file = disk.open_file(path, OpenMode::read_write);
+    const uint64_t offset = random.draw_number() % file->get_size();
+    switch (random.draw_number() % 5) {
+      case 0:
+        disk.remove_file(path);
+        break;
+      case 1:
+      case 2:
+        file->truncate_to(offset);
+        break;
+      default:
+        disk.corrupt_byte(path, offset);
+    }
+  }
+
+  script.start_processes(make_set({2}));
+  script.start_processes(
+      make_set({2}));  // lemarkd reloads itself if the first start has found a damaged run.
+  script.wait_until_converged();
+  LEMARK_REQUIRE(host.is_running() && script.get_counter("replay_aborted_by_damaged_run") <= 1);
+  script.crash_replicas(make_set({1}));
+  LEMARK_REQUIRE(get_first_leaf(script.commit_batch(retries)).id == id);
+  grow_ledger(script, make_set({0, 2}));
+}
+
 // r2 is killed with a full build queue, so the last commit of its replay builds a snapshot. Only the
 // compaction in that build reads the runs.
 LEMARK_SCENARIO(edited_run_that_a_build_in_the_replay_needs_is_repaired, 3) {

@@ -151,6 +151,16 @@ TEST_F(LogStoreTest, RejectedRecordEndsTheLog) {
   EXPECT_THAT(reopen_log().frames, ElementsAre(EntryId{1, 1}));
 }
 
+TEST_F(LogStoreTest, ReadsFramesAfterAnAbortedReplay) {
+  append_frames(1, 1, 4);
+  log_.emplace(file_system_, "/log", small_files);
+  const auto abort_replay = [](const LogRecord& /*record*/) -> bool {
+    throw_error(ErrorCode::corrupt_data, "a run is damaged");
+  };
+  EXPECT_ERROR(log_->replay_records(1, abort_replay), corrupt_data, "a run is damaged");
+  EXPECT_EQ(read_first_index(3), 3);
+}
+
 TEST_F(LogStoreTest, ContinuesAtAnIndexOutsideTheLog) {
   append_frames(1, 1, 4);
   EXPECT_THAT(reopen_log(101).frames, IsEmpty());
