@@ -20,7 +20,27 @@ The others are bisected for their last shared frame. The result only selects fil
 
 **What remains.** If an archive ends on the discarded side, `prepare` still stops, and needs a copy without the segments that it names.
 
-A tester (a model) found two more gaps. Their open parts have no expected failure.
+## A fork that passed for a gap
 
-- If no disk had passed the fork, `prepare` could select one archived side without a warning or a loss, as release 1.3.0 does: `check_certificates` compared only the highest segment of each source. It now reads the archived manifests from the replay's start once more, and stops at a certificate of the selected epoch that contradicts a committed entry. The test's failure without the fix depends on where segments are cut. A replay that ends before any such certificate still stops at a gap, which `--allow-damage` accepts.
-- `lost_transfers` had none of the 400 transfers on a disk of the shorter, discarded side. The probable cause is that an entry counts as discarded only by its index and term.
+**Found by** a tester (a model). If no disk had passed the fork, `prepare` selected one archived side without a warning, or listed a gap that `--allow-damage` accepted.
+
+**Cause.** `check_certificates` compared only the highest segment of each source. A first fix compared every archived certificate with the replay's committed entries. That missed a replay which mixes the sides:
+it fails in the second side's segment, before any certificate that contradicts it. Of 18 shortened copies of one archive, 5 were reported as a gap, and 2 passed without any message.
+
+**Fix.** If a segment is certified beyond the replay's commit index, `find_root_conflict` compares the segments around the replay's end with each other, and with its last committed checkpoint.
+Each frontier and certificate gives the root of one tree size. A segment's frames are hashed only if another root lies inside it.
+
+**Not done.** Segments beyond a real gap are not compared. The gap loses both sides anyway, and hashing them could take as long as a replay.
+
+**Test.** `test_allow_damage_accepts_no_fork_as_a_gap` shortens both sides in nine ways, because one archive shows the bug only for some cuts.
+
+## `lost_transfers` omitted the discarded side
+
+**Found by** a tester (a model). It had none of the 400 transfers on a disk of the shorter side.
+
+**Cause.** An entry counted as discarded only by its index and term, which the sides can share.
+
+**Fix.** The discarded entries start after the last checkpoint that the disk shares with the recovered ledger, if the disk has committed another one. Transfers are keyed by their leaf hash too, and one that the recovered ledger has is not listed.
+The recovery link has only the resume checkpoint, which no disk of either side holds. So the audit needs a directory or an archive of the recovered ledger.
+
+**Test.** `test_recovered_ledger_passes_audits_and_the_next_recovery`. Without the fix it gets 0 of 320 and 314 of 640 transfers.

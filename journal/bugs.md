@@ -110,6 +110,7 @@ Each entry records one bug of release 1.1.0 or later: who found it, how it showe
 | [audit-rejects-honest-searches](bug-audit-rejects-honest-searches.md) | The audit rejected entries that execution had accepted |
 | [audit-with-many-queues](bug-audit-with-many-queues.md) | The audit is slower than a ledger with many queues |
 | [cancelled-payment-after-recovery](bug-cancelled-payment-after-recovery.md) | A cancelled payment is paid after a disaster recovery |
+| [resume-releases-unlisted-resend](bug-resume-releases-unlisted-resend.md) | `payment resume` released a resend that no list had shown |
 | [expired-transfer-after-recovery](bug-expired-transfer-after-recovery.md) | An expired transfer executes after a disaster recovery |
 | [fork-reported-as-corrupt-memory](bug-fork-reported-as-corrupt-memory.md) | A fork was reported as corrupt memory |
 | [gateway-answers-across-recovery](bug-gateway-answers-across-recovery.md) | The gateway returned revoked receipts, and those of other payments, across a disaster recovery |

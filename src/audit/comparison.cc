@@ -42,15 +42,6 @@ std::set<Term> collect_terms(const Branch& branch) {
   return terms;
 }
 
-size_t count_common_checkpoints(const AuditedLedger& first, const AuditedLedger& second) {
-  const size_t max_count = std::min(first.checkpoints.size(), second.checkpoints.size());
-  // A root covers every earlier checkpoint.
-  if (first.get_checkpoint(max_count - 1) == second.get_checkpoint(max_count - 1)) return max_count;
-  size_t count = 0;
-  while (first.get_checkpoint(count) == second.get_checkpoint(count)) ++count;
-  return count;
-}
-
 // Finds those who co-signed on `signed_side`, and in the next election of `voted_side` voted against that.
 void blame_votes(const Branch& signed_side, const AuditedLedger& voted_side, Finding& finding) {
   const LogIndex common_index = signed_side.ledger.get_checkpoint(signed_side.begin - 1).id.index;
@@ -264,7 +255,7 @@ Comparison compare_ledgers(std::vector<AuditedLedger>& ledgers,
     for (auto other = std::next(ledger); other != ledgers.end(); ++other)
       compare_pair(*ledger, *other, comparison);
     check_length(*ledger, longest, comparison);
-    if (const auto tail = find_discarded_tail(current_history, *ledger))
+    if (const auto tail = find_discarded_tail(current_history, *ledger, &longest))
       comparison.warnings.push_back({describe_discarded_tail(*tail, *ledger), tail->first_index});
   }
   return comparison;

@@ -4,6 +4,31 @@
 #include "receipt/leaf.h"
 
 namespace lemark {
+namespace {
+
+// Returns the first entry after the last common checkpoint, if `ledger` has committed other entries than
+// `recovered` before `resume_index`.
+std::optional<LogIndex> find_fork_index(const AuditedLedger& ledger, const AuditedLedger& recovered,
+                                        LogIndex resume_index) {
+  const size_t position = count_common_checkpoints(ledger, recovered);
+  if (position == ledger.checkpoints.size() || position == recovered.checkpoints.size()) return std::nullopt;
+  const LogIndex index = ledger.get_checkpoint(position).id.index;
+  if (index > ledger.commit_index ||
+      std::min(index, recovered.get_checkpoint(position).id.index) >= resume_index)
+    return std::nullopt;
+  return ledger.get_checkpoint(position - 1).id.index + 1;
+}
+
+}  // namespace
+
+size_t count_common_checkpoints(const AuditedLedger& first, const AuditedLedger& second) {
+  const size_t max_count = std::min(first.checkpoints.size(), second.checkpoints.size());
+  // A root covers every earlier checkpoint.
+  if (first.get_checkpoint(max_count - 1) == second.get_checkpoint(max_count - 1)) return max_count;
+  size_t count = 0;
+  while (first.get_checkpoint(count) == second.get_checkpoint(count)) ++count;
+  return count;
+}
 
 size_t count_common_recoveries(const ConfigurationHistory& first, const ConfigurationHistory& second) {
   return count_common_recoveries(list_recoveries(first), list_recoveries(second));
@@ -18,7 +43,8 @@ bool is_discarded_snapshot(const ConfigurationHistory& history, const StoredSnap
 }
 
 std::optional<DiscardedTail> find_discarded_tail(const ConfigurationHistory& history,
-                                                 const AuditedLedger& ledger) {
+                                                 const AuditedLedger& ledger,
+                                                 const AuditedLedger* recovered) {
   const std::vector<Recovery> recoveries = list_recoveries(history);
   const size_t common_count = count_common_recoveries(history, *ledger.history);
   if (common_count == recoveries.size()) return std::nullopt;
@@ -33,6 +59,10 @@ std::optional<DiscardedTail> find_discarded_tail(const ConfigurationHistory& his
   if (const auto election = ledger.elections.upper_bound(recovery.resume_id.term);
       election != ledger.elections.end())
     tail.first_index = std::min(tail.first_index, election->second.ballot.checkpoint.id.index + 1);
+  if (recovered != nullptr && count_common_recoveries(history, *recovered->history) > common_count) {
+    if (const auto fork_index = find_fork_index(ledger, *recovered, recovery.resume_id.index))
+      tail.first_index = std::min(tail.first_index, *fork_index);
+  }
   return tail.first_index <= ledger.last_index ? std::optional(tail) : std::nullopt;
 }
 

@@ -64,49 +64,22 @@ class FrontierCheck {
   std::optional<bool> is_shared_;
 };
 
-class DivergenceSearch {
+// The replay reports the files that cannot be read.
+void try_read(const std::function<void()>& read_files) {
+  try {
+    describe_failure(read_files);
+  } catch (const std::filesystem::filesystem_error&) {
+    return;
+  }
+}
+
+// The segments of several directories that have a valid certificate.
+class CertifiedSegments {
  public:
-  DivergenceSearch(const EpochTree& tree, const std::vector<std::filesystem::path>& directories,
-                   const LedgerTip& tip)
-      : tree_(tree), tip_(tip) {
+  CertifiedSegments(const EpochTree& tree, const std::vector<std::filesystem::path>& directories)
+      : tree_(tree) {
     for (const std::filesystem::path& directory : directories)
       try_read([&] { manifests_.emplace_back(directory, ObjectKind::manifest); });
-  }
-
-  DivergentSegments run_search(LogIndex first_index) {
-    for (const CertifiedSegment& segment : read_segments({tip_.last_index, tip_.last_index})) {
-      if (segment.frames.range.last_index > tip_.last_index) classify_segment(segment);
-    }
-    // One subdirectory of the archives at a time bounds the memory.
-    for (LogIndex last_index = tip_.last_index; last_index >= first_index;) {
-      const IndexRange range{std::max(first_index, last_index - last_index % archive_directory_entry_count),
-                             last_index};
-      for (const CertifiedSegment& segment : read_segments(range)) {
-        if (range.contains_index(segment.frames.range.last_index)) classify_segment(segment);
-      }
-      last_index = range.first_index - 1;
-    }
-    std::ranges::move(retained_segments_, std::back_inserter(proven_segments_));
-    for (const CertifiedSegment& segment : suspect_segments_) try_read([&] { locate_divergence(segment); });
-    if (divergent_segments_.empty()) return {};
-    std::vector<CertifiedSegment> later_segments = read_segments({tip_.last_index + 1, UINT64_MAX});
-    std::ranges::reverse(later_segments);
-    for (const CertifiedSegment& segment : later_segments) {
-      if (segment.start.tree_size > tip_.last_index &&
-          divergent_roots_.contains(compute_frontier_root(segment.start)))
-        add_divergent_segment(segment, segment.start.tree_size - 1);
-    }
-    return std::move(divergent_segments_);
-  }
-
- private:
-  // The replay reports the files that cannot be read.
-  static void try_read(const std::function<void()>& read_files) {
-    try {
-      describe_failure(read_files);
-    } catch (const std::filesystem::filesystem_error&) {
-      return;
-    }
   }
 
   // Those that end latest come first.
@@ -134,6 +107,54 @@ class DivergenceSearch {
     return segments;
   }
 
+ private:
+  const EpochTree& tree_;
+  std::vector<SegmentFiles> manifests_;
+};
+
+// Returns the tree of `segment`, or nothing unless its frames are intact.
+std::optional<MerkleTree> hash_segment(const CertifiedSegment& segment) {
+  const FramesObject object = read_frames_object(segment.frames);
+  if (!object.error.empty()) return std::nullopt;
+  MerkleTree tree(segment.start);
+  for (const SharedFrame& frame : object.frames) append_frame(*frame, tree);
+  if (compute_tree_root(tree) != compute_frontier_root(segment.end)) return std::nullopt;
+  return tree;
+}
+
+class DivergenceSearch {
+ public:
+  DivergenceSearch(const EpochTree& tree, const std::vector<std::filesystem::path>& directories,
+                   const LedgerTip& tip)
+      : segments_(tree, directories), tip_(tip) {}
+
+  DivergentSegments run_search(LogIndex first_index) {
+    for (const CertifiedSegment& segment : segments_.read_segments({tip_.last_index, tip_.last_index})) {
+      if (segment.frames.range.last_index > tip_.last_index) classify_segment(segment);
+    }
+    // One subdirectory of the archives at a time bounds the memory.
+    for (LogIndex last_index = tip_.last_index; last_index >= first_index;) {
+      const IndexRange range{std::max(first_index, last_index - last_index % archive_directory_entry_count),
+                             last_index};
+      for (const CertifiedSegment& segment : segments_.read_segments(range)) {
+        if (range.contains_index(segment.frames.range.last_index)) classify_segment(segment);
+      }
+      last_index = range.first_index - 1;
+    }
+    std::ranges::move(retained_segments_, std::back_inserter(proven_segments_));
+    for (const CertifiedSegment& segment : suspect_segments_) try_read([&] { locate_divergence(segment); });
+    if (divergent_segments_.empty()) return {};
+    std::vector<CertifiedSegment> later_segments = segments_.read_segments({tip_.last_index + 1, UINT64_MAX});
+    std::ranges::reverse(later_segments);
+    for (const CertifiedSegment& segment : later_segments) {
+      if (segment.start.tree_size > tip_.last_index &&
+          divergent_roots_.contains(compute_frontier_root(segment.start)))
+        add_divergent_segment(segment, segment.start.tree_size - 1);
+    }
+    return std::move(divergent_segments_);
+  }
+
+ private:
   // No later classification needs the proven segments that start after `tree_size`.
   void release_proven_segments(LogIndex tree_size) {
     std::erase_if(proven_segments_, [&](const CertifiedSegment& proven) {
@@ -289,9 +310,8 @@ class DivergenceSearch {
     divergent_roots_.insert(compute_frontier_root(segment.end));
   }
 
-  const EpochTree& tree_;
+  const CertifiedSegments segments_;
   const LedgerTip& tip_;
-  std::vector<SegmentFiles> manifests_;
   std::vector<CertifiedSegment> proven_segments_;
   std::vector<CertifiedSegment> retained_segments_;  // Proven ones that overlap a suspect.
   std::vector<CertifiedSegment> suspect_segments_;
@@ -306,6 +326,45 @@ DivergentSegments find_divergent_segments(const EpochTree& tree,
                                           LogIndex first_index, const LedgerTip& tip) {
   if (tip.last_index == 0) return {};
   return DivergenceSearch(tree, directories, tip).run_search(std::max<LogIndex>(first_index, 1));
+}
+
+std::optional<RootConflict> find_root_conflict(const EpochTree& tree,
+                                               const std::vector<std::filesystem::path>& directories,
+                                               const Epoch& epoch, IndexRange range,
+                                               const std::filesystem::path& checkpoint_path,
+                                               const Checkpoint& checkpoint) {
+  const CertifiedSegments certified_segments(tree, directories);
+  // A replay that changes sides fails in the successor of the last segment that it has read.
+  for (const CertifiedSegment& segment : certified_segments.read_segments(range))
+    range.last_index = std::max(range.last_index, segment.end.tree_size);
+  std::vector<CertifiedSegment> segments = certified_segments.read_segments(range);
+  std::erase_if(segments, [&](const CertifiedSegment& segment) {
+    return segment.description.epoch != &epoch || !is_archived_object(segment.frames.path);
+  });
+  // By tree size.
+  std::map<LogIndex, std::pair<Digest, std::filesystem::path>> roots{
+      {checkpoint.get_tree_size(), {checkpoint.root, checkpoint_path}}};
+  std::optional<RootConflict> conflict;
+  const auto add_root = [&](const CertifiedSegment& segment, LogIndex tree_size, const Digest& root) {
+    const std::filesystem::path& path = segment.description.manifest_path;
+    const auto& [known_root, known_path] = roots.try_emplace(tree_size, root, path).first->second;
+    if (known_root != root) conflict = {known_path, path, tree_size - 1};
+  };
+  for (const CertifiedSegment& segment : segments) {
+    add_root(segment, segment.start.tree_size, compute_frontier_root(segment.start));
+    add_root(segment, segment.end.tree_size, compute_frontier_root(segment.end));
+    const Checkpoint& certified = segment.description.checkpoint;
+    add_root(segment, certified.get_tree_size(), certified.root);
+  }
+  for (const CertifiedSegment& segment : segments) {
+    auto inner_root = roots.upper_bound(segment.start.tree_size);
+    const auto end_root = roots.lower_bound(segment.end.tree_size);
+    std::optional<MerkleTree> segment_tree;
+    if (!conflict && inner_root != end_root) try_read([&] { segment_tree = hash_segment(segment); });
+    for (; segment_tree && inner_root != end_root; ++inner_root)
+      add_root(segment, inner_root->first, compute_root(segment_tree->get_node_reader(), inner_root->first));
+  }
+  return conflict;
 }
 
 }  // namespace lemark

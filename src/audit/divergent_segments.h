@@ -35,4 +35,19 @@ DivergentSegments find_divergent_segments(const EpochTree& tree,
                                           const std::vector<std::filesystem::path>& directories,
                                           LogIndex first_index, const LedgerTip& tip);
 
+// Two sources that prove different roots of the entries through `last_index`.
+struct RootConflict {
+  std::filesystem::path first_path;
+  std::filesystem::path second_path;
+  LogIndex last_index = 0;
+};
+
+// Compares the archived segments that `epoch` has certified with each other, and with the committed
+// `checkpoint` of `checkpoint_path`. It reads those that overlap `range`, and their successors.
+std::optional<RootConflict> find_root_conflict(const EpochTree& tree,
+                                               const std::vector<std::filesystem::path>& directories,
+                                               const Epoch& epoch, IndexRange range,
+                                               const std::filesystem::path& checkpoint_path,
+                                               const Checkpoint& checkpoint);
+
 }  // namespace lemark

@@ -7,6 +7,9 @@
 namespace lemark {
 namespace {
 
+constexpr std::string_view fork_remedy =
+    "add a data directory of the selected side, or pass archives without the other side's segments";
+
 // Appends the intact frames of `directory` that hold an entry with `id`.
 void find_frames(const std::filesystem::path& directory, EntryId id, std::vector<SharedFrame>& frames) {
   const auto add_frame = [&](const SharedFrame& frame) {
@@ -99,6 +102,21 @@ void check_own_tip(const AuditContext& context, const AuditedLedger& selected, c
                                          describe_file(tip), first_index, last_index));
 }
 
+// A replay that mixes the sides of a fork ends as it does at a gap. `first_index` is the lowest last_index of
+// a segment whose certificate follows selected.commit_index. Throws Error(corrupt_data) at a fork.
+void check_unreplayed_segments(const AuditContext& context, const EpochTree& tree,
+                               const AuditedLedger& selected, const Epoch& epoch, LogIndex first_index) {
+  const IndexRange range{std::min(first_index, selected.commit_index + 1), selected.last_index + 1};
+  const size_t position = std::max<size_t>(selected.locate_checkpoint(selected.commit_index + 1), 1) - 1;
+  const auto conflict = find_root_conflict(tree, context.archives, epoch, range, selected.directory,
+                                           selected.get_checkpoint(position));
+  if (!conflict) return;
+  throw_error(ErrorCode::corrupt_data,
+              "the ledger has forked: {} and {} have committed different entries through index {}; {}",
+              conflict->first_path.string(), conflict->second_path.string(), conflict->last_index,
+              fork_remedy);
+}
+
 // The tips omit the shorter side of a fork if an archive has both sides. Throws Error(corrupt_data) if a
 // segment that `epoch` has certified contradicts `selected`, unless a data directory has selected the side.
 void check_archived_segments(const AuditContext& context, const EpochTree& tree,
@@ -107,15 +125,18 @@ void check_archived_segments(const AuditContext& context, const EpochTree& tree,
                           [&](const auto& entry) { return entry.second.epoch == &epoch; }))
     return;
   std::optional<std::pair<std::filesystem::path, EntryId>> conflict;
+  LogIndex first_unreplayed_index = UINT64_MAX;
   const auto compare_manifest = [&](const SegmentFile& file) {
     if (conflict || !is_archived_object(file.path)) return;
     const SegmentManifest manifest = read_segment_manifest(file.path);
     const Checkpoint& checkpoint = manifest.certificate.checkpoint;
-    if (manifest.chunks.empty() || checkpoint.id.index <= selected.start_index ||
-        checkpoint.id.index > selected.commit_index || selected.holds_checkpoint(checkpoint))
-      return;
-    if (tree.find_certifying_epoch(manifest.certificate) == &epoch)
+    if (manifest.chunks.empty() || checkpoint.id.index <= selected.start_index) return;
+    if (checkpoint.id.index > selected.commit_index) {
+      first_unreplayed_index = std::min(first_unreplayed_index, manifest.range.last_index);
+    } else if (!selected.holds_checkpoint(checkpoint) &&
+               tree.find_certifying_epoch(manifest.certificate) == &epoch) {
       conflict.emplace(file.path, checkpoint.id);
+    }
   };
   for (const std::filesystem::path& source : context.archives) {
     // The replay reports the files that cannot be read.
@@ -129,11 +150,14 @@ void check_archived_segments(const AuditContext& context, const EpochTree& tree,
       continue;
     }
   }
-  if (!conflict) return;
-  throw_error(ErrorCode::corrupt_data,
-              "the ledger has forked: {} is certified at {}, which the replay of {} lacks; add a data "
-              "directory of the selected side, or pass archives without the other side's segments",
-              conflict->first.string(), format_transaction_id(conflict->second), selected.directory.string());
+  if (conflict) {
+    throw_error(ErrorCode::corrupt_data,
+                "the ledger has forked: {} is certified at {}, which the replay of {} lacks; {}",
+                conflict->first.string(), format_transaction_id(conflict->second),
+                selected.directory.string(), fork_remedy);
+  }
+  if (first_unreplayed_index != UINT64_MAX)
+    check_unreplayed_segments(context, tree, selected, epoch, first_unreplayed_index);
 }
 
 // `tip` is the highest of an epoch, and is not on the branch of `selected_epoch`.

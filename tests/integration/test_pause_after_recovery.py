@@ -9,7 +9,7 @@ from support.fake_clock import FakeClock
 from support.governance import apply_change
 from support.messages import admit_member
 from support.payments import get_current_time
-from support.queued_payments import QUEUED_AMOUNT_MINOR, fund_member, get_balance_minor
+from support.queued_payments import QUEUED_AMOUNT_MINOR, fund_member, get_balance_minor, wait_until_ended
 from support.recovery import back_up_ledger, recover_ledger
 
 
@@ -69,3 +69,32 @@ def test_two_recoveries_from_one_backup_pause_every_member_under_other_ids(clust
     disk = cluster.directory / "data" / cluster.wait_for_leader()
     cluster.stop_all()
     assert run_audit(cluster, disk)["problems"] == []
+
+
+def test_resume_releases_no_resend_that_follows_the_list(cluster, tmp_path):
+    backup_directory = back_up_ledger(cluster, tmp_path / "backup")
+    cancelled, owed = create_payment("cancelled"), create_payment("owed", amount_minor=1)
+    open_and_cancel_payment(cluster, cancelled)
+    cluster.stop_all()
+    recover_ledger(cluster, [backup_directory], ["r3", "r4", "r5"])
+    for payer in ("bank03", "bank04"):
+        fund_member(cluster, "bank01", payer)
+    client = cluster.connect_client("bank01")
+
+    def assert_refusal(*options):
+        result = cluster.run_command("payment", "resume", "--member", "bank01", *options, check=False)
+        assert result.returncode != 0 and "stay paused" in result.stderr, result
+        assert client.list_open_payments().pause_id
+
+    assert client.submit_transfer(owed).is_open
+    assert_refusal()
+    first_pause_id = cluster.run_json("payment", "list", "--member", "bank01")["pause_id"]
+    assert client.submit_transfer(cancelled).is_open
+    assert_refusal()
+    pause_id = cluster.run_json("payment", "list", "--member", "bank01")["pause_id"]
+    assert_refusal("--pause-id", first_pause_id)
+    assert client.cancel_payment("cancelled").is_cancelled
+    for path in cluster.directory.glob("client-state/*.pause"):
+        path.unlink()
+    cluster.run_command("payment", "resume", "--member", "bank01", "--pause-id", pause_id)
+    assert wait_until_ended(client, "owed").is_settled and get_balance_minor(cluster, "bank02") == 1

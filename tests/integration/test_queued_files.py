@@ -239,6 +239,7 @@ def test_rerun_after_a_recovery_withholds_what_may_have_been_cancelled(cluster, 
             assert submit_file(cluster, *item, *options) == (3, ["AM05"])
     assert get_balance_minor(cluster, "bank02") == 0
     assert client.cancel_payment("kept").is_cancelled
+    cluster.run_command("payment", "list", "--member", "bank01")
     cluster.run_command("payment", "resume", "--member", "bank01")
     wait_until_ended(client, "paid")
     for options in (QUEUE, QUEUE, ()):
@@ -248,6 +249,7 @@ def test_rerun_after_a_recovery_withholds_what_may_have_been_cancelled(cluster, 
     assert get_balance_minor(cluster, "bank02") == 100
     options = (*QUEUE, "--confirm-new", "unknown")
     assert submit_file(cluster, path, text, *options) == (4, ["DS02", "DS02", "PDNG", "ACSC"])
+    cluster.run_command("payment", "list", "--member", "bank01")
     cluster.run_command("payment", "resume", "--member", "bank01")
     wait_until_ended(client, "unknown")
     assert submit_file(cluster, path, text, *QUEUE) == (3, ["DS02", "DS02", "ACSC", "ACSC"])

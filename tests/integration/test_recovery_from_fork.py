@@ -1,11 +1,12 @@
 """Both sides of a fork upload segments to the same archives, and governors then select one side."""
 
 import re
+from itertools import product
 from pathlib import Path
 
 import pytest
 
-from support.audit import run_audit, submit_archived_history
+from support.audit import copy_directory, run_audit, submit_archived_history
 from support.governance import sign_proposal
 from support.history import (
     SMALL_HISTORY,
@@ -18,9 +19,11 @@ from support.recovery import finish_recovery, prepare_recovery
 from support.rollback import find_volatile_record, revert_to_snapshot, take_snapshot
 
 NEW_NAMES = ("r3", "r4", "r5")
+# The message depends on the indexes at which each side has cut its segments.
+FORK_ERRORS = "the ledger has forked|lacks the certified checkpoint"
 
 
-def create_fork(cluster, discarded_batch_count, selected_batch_count):
+def create_fork(cluster, discarded_batch_count, selected_batch_count, before_second_side=lambda: None):
     """r0 runs with r1, and after its machine is reverted with r2. Returns the payments of the second side."""
     cluster.expect_violation = True
     payments = submit_archived_history(cluster, "common")
@@ -40,6 +43,7 @@ def create_fork(cluster, discarded_batch_count, selected_batch_count):
 
     cluster.start_replica("r0")
     run_side("r1", discarded_batch_count)
+    before_second_side()
     revert_to_snapshot(cluster, "r0", disks)
     for path, content in memory.items():
         path.write_bytes(content)
@@ -90,6 +94,11 @@ def test_recovered_ledger_passes_audits_and_the_next_recovery(
     for arguments in ([*list_disks(cluster, *NEW_NAMES), "--archive", archives[0]], [archives[1]]):
         report = run_audit(cluster, *arguments)
         assert report["problems"] == [] and "of a fork's other side" in str(report["warnings"])
+    discarded_count = 40 * (16 if is_discarded_side_longer else 8)
+    for recovered in (*list_disks(cluster, "r4"), archives[1]):
+        report = run_audit(cluster, *list_disks(cluster, "r1"), recovered, "--archive", archives[0])
+        lost = report["lost_transfers"]
+        assert len(lost) == discarded_count and all(item["reference"].startswith("r1-") for item in lost)
     result = prepare_recovery(cluster, [*list_disks(cluster, "r4"), *archives], ["r7", "r8", "r9"])
     assert result.returncode == 0 and "fork" not in result.stdout, result.stderr
 
@@ -98,7 +107,23 @@ def test_prepare_stops_at_a_fork_that_only_archives_show(start_cluster, archives
     cluster = start_cluster(format_directories_option(archives), settings=SMALL_HISTORY)
     create_fork(cluster, 16, 8)
     result = prepare_recovery(cluster, archives, NEW_NAMES)
-    # The message depends on the indexes at which each side has cut its segments.
-    messages = "the ledger has forked|lacks the certified checkpoint|pass --allow-damage"
-    assert result.returncode != 0 and re.search(messages, result.stderr), result.stderr
+    assert result.returncode != 0 and re.search(FORK_ERRORS, result.stderr), result.stderr
     assert not (cluster.directory / "recovery-r3.toml").exists()
+
+
+def test_allow_damage_accepts_no_fork_as_a_gap(start_cluster, archives, tmp_path):
+    """Copies of an archive end after a few segments of each side, so that the replay mixes the sides."""
+    cluster = start_cluster(format_directories_option(archives), settings=SMALL_HISTORY)
+    first_side_names = set()
+    payments = create_fork(
+        cluster, 8, 8, lambda: first_side_names.update(path.name for path in archives[0].glob("*/0*-0*"))
+    )
+    fork_index = max(receipt.index for transfer, receipt in payments if "common" in transfer.reference)
+    for number, entry_counts in enumerate(product((40, 80, 120), repeat=2)):
+        archive = copy_directory(archives[0], tmp_path / "shortened")
+        for path in list(archive.glob("*/0*-0*")):
+            if int(path.name[:20]) > fork_index + entry_counts[path.name in first_side_names]:
+                path.unlink()
+        options = ("--allow-damage", "--allow-site-majority")
+        result = prepare_recovery(cluster, [archive], [f"r{10 + number}"], *options)
+        assert result.returncode != 0 and re.search(FORK_ERRORS, result.stderr), (entry_counts, result.stderr)

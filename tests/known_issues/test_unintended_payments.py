@@ -1,4 +1,4 @@
-"""Transfers that settle although they were rejected or cancelled, or that execute out of order."""
+"""Transfers that settle although they were rejected, or that execute out of order."""
 
 from datetime import timedelta
 
@@ -6,10 +6,9 @@ import pytest
 
 from lemark import Transfer
 from support.governance import apply_change, run_transfer
-from support.known_issues import is_true_within, require_setup
+from support.known_issues import require_setup
 from support.payments import get_current_time
-from support.queued_payments import QUEUED_AMOUNT_MINOR, fund_member, get_balance_minor
-from support.recovery import back_up_ledger, recover_ledger
+from support.queued_payments import get_balance_minor
 
 pytestmark = pytest.mark.own_assertion
 
@@ -26,25 +25,6 @@ def test_transfer_that_is_rejected_in_queue_mode_stays_unpaid_without_that_mode(
     require_setup("was already used" in rejection.stderr, rejection)
     run_transfer(cluster, *reuse)
     assert get_balance_minor(cluster, "bank02") == 0
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the command reads the newest pause ID")
-def test_resume_releases_no_resend_that_follows_the_list(cluster, tmp_path):
-    backup_directory = back_up_ledger(cluster, tmp_path / "backup")
-    payment = Transfer("a", "bank01", "bank02", QUEUED_AMOUNT_MINOR, "EUR", get_current_time(), mode="queue")
-    client = cluster.connect_client("bank01")
-    require_setup(client.submit_transfer(payment).is_open, payment)
-    require_setup(client.cancel_payment("a").is_cancelled, payment)
-    cluster.stop_all()
-    recover_ledger(cluster, [backup_directory], ["r3", "r4", "r5"])
-    for payer in ("bank03", "bank04"):
-        fund_member(cluster, "bank01", payer)
-    listing = cluster.run_json("payment", "list", "--member", "bank01")
-    require_setup(listing["is_paused"] and not listing["payments"], listing)
-    require_setup(cluster.connect_client("bank01").submit_transfer(payment).is_open, payment)
-    cluster.run_command("payment", "resume", "--member", "bank01", check=False)
-    creditor = cluster.connect_client("bank02")
-    assert not is_true_within(20, lambda: creditor.get_balance("bank02", "EUR").balance_minor)
 
 
 @pytest.mark.xfail(

@@ -239,7 +239,8 @@ void run_audit_command(const AuditOptions& options) {
   for (const AuditedLedger& archive : sources.archives) {
     for (const AuditedLedger& ledger : ledgers) compare_pair(ledger, archive, comparison);
   }
-  Json lost_transfers = list_lost_transfers(sources.current_history, ledgers, sources.supplying_directories);
+  Json lost_transfers =
+      list_lost_transfers(sources.current_history, ledgers, sources.archives, sources.supplying_directories);
   const std::vector<Recovery> unknown_recoveries = list_unknown_recoveries(sources.current_history, history);
   for (const Recovery& recovery : unknown_recoveries)
     comparison.warnings.push_back({describe_unknown_recovery(recovery)});

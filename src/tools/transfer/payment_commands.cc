@@ -4,6 +4,8 @@
 #include <thread>
 
 #include "client/payment_commands.h"
+#include "common/file.h"
+#include "common/text.h"
 #include "payments/blocking_calls.h"
 #include "payments/listed_payments.h"
 #include "payments/resend_status.h"
@@ -19,7 +21,29 @@ namespace {
 struct PaymentCommandOptions : LookupOptions {
   std::string priority;
   std::string expires_at;
+  uint64_t pause_id = 0;
 };
+
+// The file with the pause ID of the last `payment list` of `member`.
+std::filesystem::path get_pause_id_path(const ConnectionOptions& options, std::string_view member) {
+  const Digest genesis_digest = compute_configuration_digest(load_client_genesis(options));
+  return get_state_directory(options) /
+         (to_hex(compute_sha256({genesis_digest, to_byte_view(member)})) + ".pause");
+}
+
+void save_listed_pause_id(const ConnectionOptions& options, std::string_view member, uint64_t pause_id) {
+  const std::string error =
+      describe_failure([&] { replace_file(get_pause_id_path(options, member), std::to_string(pause_id)); });
+  if (!error.empty())
+    fmt::print(stderr, "warning: `lemark payment resume` needs --pause-id {}: {}\n", pause_id, error);
+}
+
+bool is_pause_id_listed(const ConnectionOptions& options, std::string_view member, uint64_t pause_id) {
+  constexpr size_t max_file_bytes = 32;
+  std::string text;
+  describe_failure([&] { text = read_text_file(get_pause_id_path(options, member), max_file_bytes); });
+  return text == std::to_string(pause_id);
+}
 
 void run_list_command(const PaymentCommandOptions& options) {
   const auto client = options.member.empty() ? connect_member(options.connection, "")
@@ -34,13 +58,21 @@ void run_list_command(const PaymentCommandOptions& options) {
       query.after_index = payment.index;
     }
   }
-  if (options.use_json) return print_json({{"payments", payments}, {"is_paused", page.pause_id != 0}});
+  Json report{{"payments", payments}, {"is_paused", page.pause_id != 0}};
+  if (page.pause_id != 0) {
+    report["pause_id"] = std::to_string(page.pause_id);
+    save_listed_pause_id(options.connection, options.member.empty() ? client->get_name() : options.member,
+                         page.pause_id);
+  }
+  if (options.use_json) return print_json(report);
   if (payments.empty()) return fmt::print("No open payments\n");
   print_table(payments, {"reference", "payment_state", "priority", "debtor_account", "creditor_account",
                          "amount", "currency", "expires_at"});
   if (page.pause_id != 0)
     fmt::print(
-        "A disaster recovery has paused these payments. Check them, and run `lemark payment resume`.\n");
+        "A disaster recovery has paused these payments. Check them, and run `lemark payment resume "
+        "--pause-id {}`.\n",
+        page.pause_id);
 }
 
 std::optional<ListedPayment> find_listed_payment(Client& client, const ReferenceKey& key) {
@@ -123,10 +155,23 @@ void run_amend_command(const PaymentCommandOptions& options) {
 
 void run_resume_command(const PaymentCommandOptions& options) {
   const auto client = connect_member(options.connection, options.member);
-  const uint64_t pause_id = client->list_open_payments({.max_count = 1}).pause_id;
+  const OpenPaymentsAnswer page = client->list_open_payments({.max_count = 1});
+  const uint64_t pause_id = page.pause_id;
   if (pause_id == 0) {
     if (options.use_json) return print_json({{"is_paused", false}});
     return fmt::print("The payments of {} are not paused\n", client->get_name());
+  }
+  // A resend that opens after the list renews the pause ID. Execution rejects the command after a later one.
+  const bool is_listed = options.pause_id != 0
+                             ? options.pause_id == pause_id
+                             : is_pause_id_listed(options.connection, client->get_name(), pause_id);
+  if (!is_listed && !page.payments.empty()) {
+    throw_error(ErrorCode::invalid_argument,
+                "the payments of {} stay paused: they can include a resend that {}. Check them with `lemark "
+                "payment list`, and run this command again",
+                client->get_name(),
+                options.pause_id != 0 ? "follows the list of --pause-id"
+                                      : "no list with this state directory has shown");
   }
   const std::string currency = client->get_context().get_configuration()->currencies.front().code;
   print_command_receipt(
@@ -153,6 +198,10 @@ void add_payment_commands(CLI::App& parent) {
   changes.add_option("--priority", options->priority, "urgent, high or normal");
   changes.add_option("--expires-at", options->expires_at, "RFC 3339 time");
   changes.require_option(1, 2);
+  resume
+      .add_option("--pause-id", options->pause_id,
+                  "That of the list that you have checked (default: that of the last `payment list`)")
+      ->check(CLI::PositiveNumber);
   add_read_options(list, *options);
   for (CLI::App* command : {&cancel, &amend, &resume}) {
     add_output_option(*command, "--receipt", options->receipt_path, "File to save the receipt to",
