@@ -37,8 +37,10 @@ void LeaderPlacement::record_notice(const HandoverNotice& notice) {
   const Duration election_timeout = runtime_.options.election_timeout;
   pinned_leader_ = notice.reason == HandoverReason::operator_request ? notice.successor : no_replica;
   pin_deadline_ = now + election_timeout * timeouts::leader_pin_duration;
-  has_slow_predecessor_ =
-      notice.reason == HandoverReason::slow_leader && notice.successor == runtime_.get_self();
+  for (SlownessTimer* timer : {&reply_timer_, &execution_timer_}) {
+    timer->set_slow_predecessor(notice.reason == HandoverReason::slow_leader &&
+                                notice.successor == runtime_.get_self());
+  }
   // A successor that never takes over must not be selected again and again.
   if (notice.reason != HandoverReason::operator_request) ranking_.start_backoff(notice.successor);
   if (notice.reason == HandoverReason::uncorroborated_placement)
@@ -66,19 +68,6 @@ std::optional<HandoverReason> LeaderPlacement::find_placement_reason(const Laten
   return HandoverReason::uncorroborated_placement;
 }
 
-// If the successor of a slow leader is slow too, the cause is the load, and another handover would not help.
-bool LeaderPlacement::track_slowness(bool is_slow, Duration elapsed_time) {
-  const Duration election_timeout = runtime_.options.election_timeout;
-  responsive_duration_ = is_slow ? Duration{} : responsive_duration_ + elapsed_time;
-  if (responsive_duration_ > election_timeout * timeouts::min_responsive_duration)
-    has_slow_predecessor_ = false;
-  const bool is_at_fault = is_slow && !has_slow_predecessor_ && !link_monitor_.is_load_high();
-  const Duration max_duration = election_timeout * 3 / 2;
-  slow_duration_ =
-      std::clamp(slow_duration_ + (is_at_fault ? elapsed_time : -elapsed_time), {}, max_duration);
-  return slow_duration_ == max_duration;
-}
-
 bool LeaderPlacement::track_misplacement(bool is_misplaced, Duration elapsed_time) {
   misplaced_duration_ = is_misplaced ? misplaced_duration_ + elapsed_time : Duration{};
   return misplaced_duration_ >= runtime_.options.election_timeout * timeouts::min_misplaced_duration;
@@ -87,7 +76,7 @@ bool LeaderPlacement::track_misplacement(bool is_misplaced, Duration elapsed_tim
 void LeaderPlacement::start_handover(ReplicaId successor, HandoverReason reason) {
   const bool is_slow = reason == HandoverReason::slow_leader;
   spdlog::info("{} {} than this leader", format_replica_name(successor),
-               is_slow ? "responds much faster" : "has a lower estimated commit latency");
+               is_slow ? "is much faster" : "has a lower estimated commit latency");
   runtime_.environment.increment_counter(is_slow ? "handover_for_slow_leader" : "handover_for_placement");
   announce_handover(successor, reason);
   leadership_.start_handover(successor);
@@ -96,7 +85,9 @@ void LeaderPlacement::start_handover(ReplicaId successor, HandoverReason reason)
 void LeaderPlacement::handle_tick() {
   const Duration now = runtime_.environment.get_monotonic_time();
   if (!consensus_.is_leader() || leadership_.get_successor() != no_replica) {
-    slow_duration_ = responsive_duration_ = misplaced_duration_ = {};
+    reply_timer_.reset_durations();
+    execution_timer_.reset_durations();
+    misplaced_duration_ = {};
     check_time_ = now;
   }
   if (now - check_time_ < runtime_.options.heartbeat_interval) return;
@@ -116,7 +107,13 @@ void LeaderPlacement::handle_tick() {
                               runtime_.status.work.has_write_backlog
                           ? std::nullopt
                           : find_placement_reason(model, candidate);
-  const bool is_slow = track_slowness(ranking_.is_slow_to_respond(model, runtime_.get_self()), elapsed_time);
+  const bool is_slow = reply_timer_.add_sample(ranking_.is_slow_to_respond(model, runtime_.get_self()),
+                                               link_monitor_.is_load_high(), elapsed_time);
+  const ReplicaSet faster_voters = speed_monitor_.get_faster_voters();
+  if (execution_timer_.add_sample(faster_voters != 0, /*is_excused=*/false, elapsed_time)) {
+    if (const ReplicaId successor = leadership_.find_best_candidate(~faster_voters); successor != no_replica)
+      return start_handover(successor, HandoverReason::slow_leader);
+  }
   const bool is_misplaced = track_misplacement(reason.has_value(), elapsed_time);
   if (is_slow && candidate != no_replica) return start_handover(candidate, HandoverReason::slow_leader);
   if (is_misplaced && reason) start_handover(candidate, *reason);

@@ -1,6 +1,8 @@
 #pragma once
 
 #include "liveness/candidate_ranking.h"
+#include "liveness/execution_speed_monitor.h"
+#include "liveness/slowness_timer.h"
 #include "protocol/leadership.h"
 
 namespace lemark {
@@ -10,12 +12,14 @@ class LeaderPlacement : public Component {
  public:
   LeaderPlacement(Runtime& runtime, const Consensus& consensus, Messenger& messenger,
                   const LeaderMonitor& leader_monitor, const LinkMonitor& link_monitor,
-                  CandidateRanking& ranking, Leadership& leadership)
+                  const ExecutionSpeedMonitor& speed_monitor, CandidateRanking& ranking,
+                  Leadership& leadership)
       : Component(runtime),
         consensus_(consensus),
         messenger_(messenger),
         leader_monitor_(leader_monitor),
         link_monitor_(link_monitor),
+        speed_monitor_(speed_monitor),
         ranking_(ranking),
         leadership_(leadership) {}
 
@@ -26,8 +30,7 @@ class LeaderPlacement : public Component {
 
  private:
   std::optional<HandoverReason> find_placement_reason(const LatencyModel& model, ReplicaId candidate) const;
-  // Each returns true once its condition has lasted long enough for a handover.
-  bool track_slowness(bool is_slow, Duration elapsed_time);
+  // Returns true once that has lasted long enough for a handover.
   bool track_misplacement(bool is_misplaced, Duration elapsed_time);
   void start_handover(ReplicaId successor, HandoverReason reason);
   void announce_handover(ReplicaId successor, HandoverReason reason);
@@ -37,15 +40,16 @@ class LeaderPlacement : public Component {
   Messenger& messenger_;
   const LeaderMonitor& leader_monitor_;
   const LinkMonitor& link_monitor_;
+  const ExecutionSpeedMonitor& speed_monitor_;
   CandidateRanking& ranking_;
   Leadership& leadership_;
 
   Duration check_time_{};  // On the monotonic clock, which also advances while this replica is starved.
-  Duration slow_duration_{};
-  Duration responsive_duration_{};
+  SlownessTimer reply_timer_{runtime_.options.election_timeout,
+                             runtime_.options.election_timeout* timeouts::min_slow_reply_duration};
+  SlownessTimer execution_timer_{runtime_.options.election_timeout,
+                                 runtime_.options.election_timeout* timeouts::min_slow_execution_duration};
   Duration misplaced_duration_{};
-  // True from taking over from a slow leader until this one has been responsive for a while.
-  bool has_slow_predecessor_ = false;
   Term notice_term_ = 0;
   ReplicaId pinned_leader_ = no_replica;
   Duration pin_deadline_{};

@@ -118,12 +118,14 @@ std::shared_ptr<const std::vector<TransferResult>> FrameLog::append_frame(FrameD
   input.version = select_frame_version(draft.control_entries);
   input.salt_key = draw_salt_key(runtime_.environment);
   std::vector<ClockReading> clock_readings = clock_readings_.collect_readings(input.ledger_time);
+  const Duration start_time = runtime_.environment.get_processing_time();
   FrameOutput output = ledger_.execute_frame(input);
   // An origin looks for its batches in the log, so a frame of retries needs an entry too.
   if (output.entry_count == 0) {
     input.ends_with_checkpoint = true;
     output = ledger_.execute_frame(input);
   }
+  record_execution(output.entry_count, start_time);
 
   FrameContent content = make_frame_content(input, output);
   content.batches = std::move(draft.compressed_batches);
@@ -148,6 +150,13 @@ std::shared_ptr<const std::vector<TransferResult>> FrameLog::append_frame(FrameD
     append_encoded_frames();
   }
   return {execution, &execution->results};
+}
+
+void FrameLog::record_execution(uint64_t entry_count, Duration start_time) {
+  const Duration duration = runtime_.environment.get_processing_time() - start_time;
+  status_.execution.entry_count += entry_count;
+  status_.execution.duration += duration;
+  runtime_.environment.record_stage("frame_execution", duration);
 }
 
 FrameLog::Encoding FrameLog::encode_execution(const Execution& execution) const {
@@ -227,7 +236,9 @@ void FrameLog::accept_frame(const SharedFrame& frame, const FramePreparation& pr
                             const Cause& cause) {
   discard_executed_frames();
   SharedElection election = log_.verify_frame(*frame, preparation.batches);
+  const Duration start_time = runtime_.environment.get_processing_time();
   SharedHashedLeaves leaves = reexecute_frame(ledger_, *frame, preparation);
+  if (!is_replaying_) record_execution(frame->header.entry_count, start_time);
   log_.accept_frame(*frame, election, cause);
   if (!is_replaying_) recheck_signatures(frame->header.first_index, preparation.batches);
   store_frame(frame, std::move(leaves), std::move(election), preparation);

@@ -122,6 +122,7 @@ class FrameLog : public LogObserver {
     std::optional<Encoding> encoding;
   };
 
+  void record_execution(uint64_t entry_count, Duration start_time);
   // Any thread may call it.
   Encoding encode_execution(const Execution& execution) const;
   void start_encoding(const std::shared_ptr<const Execution>& execution);

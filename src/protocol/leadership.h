@@ -66,7 +66,7 @@ class Leadership : public Component {
   ReplicaId get_successor() const { return successor_; }
   void hand_over_leadership(ReplicaId target, Callback<ReplicaId> callback);
   // The first of CandidateOrder's candidates that has caught up, or no_replica. Requires leadership.
-  ReplicaId find_best_candidate() const;
+  ReplicaId find_best_candidate(ReplicaSet excluded_replicas = 0) const;
   void start_handover(ReplicaId successor);
 
   void handle_tick() override;

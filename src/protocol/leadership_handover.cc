@@ -7,8 +7,8 @@
 
 namespace lemark {
 
-ReplicaId Leadership::find_best_candidate() const {
-  const ReplicaSet followers = get_caught_up_followers();
+ReplicaId Leadership::find_best_candidate(ReplicaSet excluded_replicas) const {
+  const ReplicaSet followers = get_caught_up_followers() & ~excluded_replicas;
   for (const ReplicaId candidate : ranking_.list_candidates()) {
     if (contains_replica(followers, candidate)) return candidate;
   }

@@ -114,7 +114,9 @@ struct ReplicaComponents final {
   CandidateRanking ranking{runtime, consensus, leader_monitor, link_monitor};
   Leadership leadership{runtime,        ledger,  consensus, configurations, ledger_clock, messenger,
                         leader_monitor, ranking, log,       pacer};
-  LeaderPlacement placement{runtime, consensus, messenger, leader_monitor, link_monitor, ranking, leadership};
+  ExecutionSpeedMonitor speed_monitor{runtime, consensus, messenger, leader_monitor};
+  LeaderPlacement placement{runtime,      consensus,     messenger, leader_monitor,
+                            link_monitor, speed_monitor, ranking,   leadership};
   ReadBarrier read_barrier{runtime, consensus, configurations, messenger, recovery};
   Certifier certifier{runtime, consensus, messenger,  signatures,  signer,
                       log,     survey,    leadership, read_barrier};

@@ -55,15 +55,15 @@ void Replica::handle_message(ReplicaId sender, const SharedBytes& message) {
           dispatch_message(
               cause, body, components.leader_monitor, components.link_monitor, components.backlog_monitor,
               components.storage_monitor, components.slow_leader_monitor, components.bandwidth_monitor,
-              components.placement, components.survey, components.fork_monitor, components.certifier,
-              components.election, components.heartbeat_handler, components.clock_readings,
-              components.branch_resolver, components.read_barrier, components.frame_sender,
-              components.frame_receiver, components.block_router, components.frame_assembler,
-              components.nonce_forwarder, components.group_inbox, components.configuration_exchange,
-              components.snapshotter, components.snapshot_sender, components.snapshot_fetcher,
-              components.key_importer, components.history_exchange, components.catalog_adopter,
-              components.catalog_certifier, components.leader_stream, components.forwarding_inbox,
-              components.proposal_forwarder);
+              components.speed_monitor, components.placement, components.survey, components.fork_monitor,
+              components.certifier, components.election, components.heartbeat_handler,
+              components.clock_readings, components.branch_resolver, components.read_barrier,
+              components.frame_sender, components.frame_receiver, components.block_router,
+              components.frame_assembler, components.nonce_forwarder, components.group_inbox,
+              components.configuration_exchange, components.snapshotter, components.snapshot_sender,
+              components.snapshot_fetcher, components.key_importer, components.history_exchange,
+              components.catalog_adopter, components.catalog_certifier, components.leader_stream,
+              components.forwarding_inbox, components.proposal_forwarder);
         },
         decoded);
   });

@@ -108,6 +108,8 @@ class Environment {
   virtual Duration get_read_stall_duration() = 0;
   // The mean time for which a recent pool job and its completion have waited for their threads.
   virtual Duration get_scheduling_delay() { return {}; }
+  // A clock that also advances while the replica computes, which the simulator's monotonic one does not.
+  virtual Duration get_processing_time() { return get_monotonic_time(); }
   virtual TraceSink& get_trace_sink() = 0;
 
   // Counts an occurrence of `name`, for metrics and for the simulator's coverage.

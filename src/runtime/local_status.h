@@ -11,11 +11,18 @@
 
 namespace lemark {
 
+// Of all frames since the start.
+struct ExecutionTotals {
+  uint64_t entry_count = 0;
+  Duration duration{};  // By Environment::get_processing_time.
+};
+
 // Written by FrameLog, with each change of the log.
 struct LogStatus {
   FormatVersion format_version = initial_format_version;  // Of the last frame.
   // The encoded size of all frames that the log has gained since the start, without their shared blocks.
   uint64_t appended_bytes = 0;
+  ExecutionTotals execution;
 
   // True if the log, which ends at `last_id`, has a version that this release reads, but does not write.
   bool is_outdated(EntryId last_id) const {

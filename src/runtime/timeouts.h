@@ -61,6 +61,8 @@ constexpr int min_candidate_backoff = 32;
 constexpr int max_candidate_backoff = 8192;
 constexpr int min_misplaced_duration = 4;
 constexpr int min_responsive_duration = 8;
+constexpr Fraction min_slow_reply_duration{3, 2};
+constexpr int min_slow_execution_duration = 4;
 constexpr int leader_pin_duration = 3'000;
 constexpr int uncorroborated_handover_interval = 12'000;
 

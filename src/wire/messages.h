@@ -515,19 +515,18 @@ struct ClockReport {
 // The position of an alternative is its type tag on the wire, so new ones go last. One that the previous
 // release cannot read declares `static constexpr FormatVersion min_version`, and is then never delivered to
 // it.
-using PeerMessage =
-    std::variant<Heartbeat, HeartbeatReply, Handover, PreVoteRequest, PreVoteReply, VoteRequest, VoteReply,
-                 Subscribe, Progress, Unsubscribe, SubscriptionEnd, Divergence, FrameDelivery, CoSignature,
-                 CertificateNotice, BarrierRequest, BarrierReply, NonceRequest, SnapshotSignature,
-                 SnapshotAnnouncement, SnapshotRequest, SnapshotOffer, ChunkRequest, SnapshotChunk,
-                 HistoryRequest, HistoryReply, ConfigurationRequest, ConfigurationReply, RetiredMessage<28>,
-                 Complaint, BranchRequest, BranchReply, RetiredMessage<32>, BatchGroup, GroupRequest,
-                 BlockDelivery, CompactFrame, BlockRequest, LinkProbe, LinkProbeReply, HandoverNotice,
-                 CatalogAnnouncement, CatalogRequest, CatalogOffer, CatalogProposal, CatalogSignature,
-                 AddressedBatch, BacklogNotice, UnconfirmedPreVote, UnconfirmedVoteRequest, QualifiedVote,
-                 UnconfirmedCoSignature, BandwidthProbe, BandwidthProbeReply, ForwardedProposal,
-                 KeyImportRequest, KeyImportSignature, ClockReport, CheckpointRequest, CheckpointReply,
-                 ForkNotice, ReplayNotice, StorageNotice, BroadcastProbe, ForwardedNonce, SignerNotice>;
+using PeerMessage = std::variant<
+    Heartbeat, HeartbeatReply, Handover, PreVoteRequest, PreVoteReply, VoteRequest, VoteReply, Subscribe,
+    Progress, Unsubscribe, SubscriptionEnd, Divergence, FrameDelivery, CoSignature, CertificateNotice,
+    BarrierRequest, BarrierReply, NonceRequest, SnapshotSignature, SnapshotAnnouncement, SnapshotRequest,
+    SnapshotOffer, ChunkRequest, SnapshotChunk, HistoryRequest, HistoryReply, ConfigurationRequest,
+    ConfigurationReply, RetiredMessage<28>, Complaint, BranchRequest, BranchReply, RetiredMessage<32>,
+    BatchGroup, GroupRequest, BlockDelivery, CompactFrame, BlockRequest, LinkProbe, LinkProbeReply,
+    HandoverNotice, CatalogAnnouncement, CatalogRequest, CatalogOffer, CatalogProposal, CatalogSignature,
+    AddressedBatch, BacklogNotice, UnconfirmedPreVote, UnconfirmedVoteRequest, QualifiedVote,
+    UnconfirmedCoSignature, BandwidthProbe, BandwidthProbeReply, ForwardedProposal, KeyImportRequest,
+    KeyImportSignature, ClockReport, CheckpointRequest, CheckpointReply, ForkNotice, ReplayNotice,
+    StorageNotice, BroadcastProbe, ForwardedNonce, SignerNotice, ExecutionSpeedNotice>;
 
 struct Envelope {
   Stamp stamp;

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "common/types.h"
+#include "receipt/format_version.h"
 
 namespace lemark {
 
@@ -44,6 +45,15 @@ struct LinkProbeReply {
   uint64_t nonce = 0;
 
   static auto tie_fields(auto& self) { return std::tie(self.nonce); }
+};
+
+// To the leader. See liveness/execution_speed_monitor.h.
+struct ExecutionSpeedNotice {
+  static constexpr std::string_view name = "execution_speed_notice";
+  static constexpr FormatVersion min_version = format_version_5;
+  uint32_t nanoseconds_per_entry = 0;
+
+  static auto tie_fields(auto& self) { return std::tie(self.nanoseconds_per_entry); }
 };
 
 enum class HandoverReason : uint8_t {

@@ -79,6 +79,11 @@ class SimulatedHost final : private Environment, private TraceSink {
   SimulatedFileSystem& get_disk() { return disk_; }
   void limit_available_bytes(uint64_t available_bytes);
   void set_operation_costs(OperationCosts costs) { costs_ = costs; }
+  // What the replica measures for each frame's execution, and for its threads' waits. Neither delays it.
+  void set_measured_load(Duration execution_duration, Duration scheduling_delay) {
+    execution_duration_ = execution_duration;
+    scheduling_delay_ = scheduling_delay;
+  }
   // Each later process handles no event for this long after its start.
   void set_replay_duration(Duration duration) { replay_duration_ = duration; }
   void set_wall_clock_offset(Duration offset) { wall_clock_offset_ = offset; }
@@ -141,6 +146,8 @@ class SimulatedHost final : private Environment, private TraceSink {
     return observer_.get_partial_message(peer, options_.id, channel);
   }
   Duration get_monotonic_time() override { return context_.get_time() + monotonic_clock_offset_; }
+  Duration get_processing_time() override { return processing_time_ += execution_duration_; }
+  Duration get_scheduling_delay() override { return scheduling_delay_; }
   Timestamp get_wall_time() override { return context_.get_wall_time() + wall_clock_offset_.count(); }
   uint64_t draw_random_number() override { return context_.get_random().draw_number(); }
   FileSystem& get_file_system() override { return disk_; }
@@ -169,6 +176,9 @@ class SimulatedHost final : private Environment, private TraceSink {
   Duration replay_duration_{};
   Duration wall_clock_offset_{};
   Duration monotonic_clock_offset_{};
+  Duration processing_time_{};
+  Duration execution_duration_{};
+  Duration scheduling_delay_{};
   std::optional<ScheduledCrash> scheduled_crash_;
   std::optional<Duration> read_stall_start_time_;
   ReplicaSet peers_ = 0;

@@ -70,6 +70,15 @@ void check_slow_replica(Script& script, const std::function<void(ReplicaId)>& in
   LEMARK_REQUIRE(count_automatic_handovers(script) <= (slow_replica == 0 ? 2 : 0));
 }
 
+// r0 leads. Each frame's execution takes 1 ms, and twice that on `slow_replicas`.
+void start_with_slow_machines(Script& script, ReplicaSet slow_replicas, Duration scheduling_delay) {
+  start_three_sites(script, 0);
+  for (const ReplicaId replica : list_replica_ids(all_sites)) {
+    script.get_host(replica).set_measured_load(contains_replica(slow_replicas, replica) ? 2ms : 1ms,
+                                               scheduling_delay);
+  }
+}
+
 }  // namespace
 
 LEMARK_SCENARIO(leadership_moves_to_best_site_once, 7) {
@@ -150,6 +159,22 @@ LEMARK_SCENARIO(false_link_reports_cause_at_most_one_handover, 2) {
     script.run_for(100ms);
   }
   LEMARK_REQUIRE(count_automatic_handovers(script) <= 1 && is_leader_in(script, make_set({0, 1})));
+}
+
+// By its links, r1 would be the successor.
+LEMARK_SCENARIO(saturated_leader_hands_over_to_a_faster_machine, 3) {
+  start_with_slow_machines(script, make_set({0, 1}), 4ms);
+  require_latency_at_most(measure_max_write_latency(script, all_sites, 2500ms), 100ms);
+  LEMARK_REQUIRE(is_leader_in(script, make_set({2})) && count_automatic_handovers(script) == 1);
+}
+
+// By the seed, all machines are equal, the leader has no backlog, or only two followers are faster.
+LEMARK_SCENARIO(leader_stays_unless_its_machine_limits_the_ledger, 3) {
+  const size_t variant = script.get_options().seed % 3;
+  const std::array slow_replicas = {all_sites, make_set({0}), all_sites & ~make_set({1, 2})};
+  start_with_slow_machines(script, slow_replicas.at(variant), variant == 1 ? 1ms : 4ms);
+  measure_max_write_latency(script, all_sites, 2500ms);
+  LEMARK_REQUIRE(count_automatic_handovers(script) == 0);
 }
 
 LEMARK_SCENARIO(killed_leader_delays_writes_briefly, 10) {
