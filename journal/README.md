@@ -88,6 +88,8 @@ time. [docs/](../docs/architecture.md) describes the current product. Some entri
 | [client-streams](client-streams.md) | How the libraries send checked transfers, and keep their signed order |
 | [paused-streams](paused-streams.md) | Pausing streams instead of refusing requests, which failed |
 | [replica-thread](replica-thread.md) | What wakeups, intervals and sends cost, and what limits the leader |
+| [slow-leader-machine](slow-leader-machine.md) | Why a saturated leader compares its execution time with its followers', and why the replica thread has a higher weight |
+| [speed-of-version-5](speed-of-version-5.md) | Where the time goes in release 1.4.0, and what it reaches on three sites |
 | [stolen-time](stolen-time.md) | Why the leader leaves a machine whose hypervisor withholds its processors |
 | [three-sites](three-sites.md) | What limits real payments on separate machines |
 | [where-the-time-goes](where-the-time-goes.md) | The stages of a transfer beside their limits, and why the slowest are slow |

@@ -67,6 +67,7 @@ The first five follow one another at a batch's origin. The others are [parts](..
 | `frame_preparation`, `frame_encoding` | At the leader, while the pool prepares a frame for execution, and then encodes it and hashes its leaves |
 | `block_wait` | At a follower, from a frame's arrival until all of its shared blocks are verified |
 | `frame_verification` | At a follower, from having a whole frame until it has verified and executed it |
+| `frame_execution` | On every replica, while the replica thread executes a frame. From release 1.4.0 on |
 | `frame_delay` | On every replica, the recent mean of how much later than usual it has executed a frame. Clients avoid a high one |
 | `log_sync`, `signer_sync` | On every replica, during each of the two syncs before a co-signature |
 

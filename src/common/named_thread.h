@@ -9,8 +9,9 @@
 namespace lemark {
 
 // How a thread competes for a core. A commit passes through a dozen threads, and on a busy machine each
-// would otherwise wait up to a whole time slice of 3 ms (journal/throughput.md). None needs a privilege.
+// would otherwise wait up to a whole time slice of 3 ms (journal/throughput.md).
 enum class ThreadClass {
+  serial,       // A relay for which every commit queues. It has a higher weight, if RLIMIT_NICE permits.
   relay,        // Runs briefly between events. The shortest slice, with which it preempts the others.
   computation,  // Works for a commit that is waiting.
   background,   // Has a lower weight, and never preempts another thread when it wakes.

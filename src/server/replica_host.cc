@@ -85,7 +85,7 @@ void ReplicaHost::start_replica() {
   run_or_exit([&] { replica->load_ledger(); });
   replica_ = std::move(replica);
   publish_configurations();
-  replica_thread_ = start_named_thread("replica", ThreadClass::relay,
+  replica_thread_ = start_named_thread("replica", ThreadClass::serial,
                                        [this] { run_or_exit([this] { loop_.run_loop(); }); });
 }
 

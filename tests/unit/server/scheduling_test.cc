@@ -1,7 +1,10 @@
 #include <gmock/gmock.h>
+#include <sys/resource.h>
+#include <unistd.h>
 
 #include <latch>
 
+#include "common/named_thread.h"
 #include "runtime/batching_interval.h"
 #include "server/callers.h"
 #include "server/scheduling_delay.h"
@@ -13,6 +16,18 @@ namespace lemark {
 namespace {
 
 using namespace std::chrono_literals;
+
+TEST(ThreadClass, OnlyTheSerialThreadHasAHigherWeight) {
+  const int process_nice = getpriority(PRIO_PROCESS, getpid());
+  bool may_raise_weight = false;
+  std::jthread([&] { may_raise_weight = setpriority(PRIO_PROCESS, 0, process_nice - 12) == 0; }).join();
+  start_named_thread("serial", ThreadClass::serial, [&] {
+    EXPECT_EQ(getpriority(PRIO_PROCESS, 0),
+              may_raise_weight ? std::max(process_nice - 12, PRIO_MIN) : process_nice);
+    start_named_thread("child", ThreadClass::relay,
+                       [&] { EXPECT_EQ(getpriority(PRIO_PROCESS, 0), process_nice); });
+  });
+}
 
 TEST(SchedulingDelayTest, FollowsASustainedDelayAndIgnoresOnePause) {
   SchedulingDelay delay;
