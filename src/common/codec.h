@@ -45,14 +45,20 @@ concept CustomField = requires(Value& value, ByteReader& reader) {
 template <size_t Capacity>
 class FixedBuffer {
  public:
-  void append_bytes(ByteView bytes) {
-    LEMARK_CHECK(bytes.size() <= Capacity - size_, "encoding exceeds capacity {}", Capacity);
+  [[gnu::always_inline]] void append_bytes(ByteView bytes) {
+    if (bytes.size() > Capacity - size_) abort_on_overflow();
     std::copy_n(bytes.data(), bytes.size(), bytes_.data() + size_);
     size_ += bytes.size();
   }
   ByteView get_view() const { return {bytes_.data(), size_}; }
 
  private:
+  // Without the message, append_bytes is inlined, and a field of constant size is one store.
+  [[noreturn, gnu::cold, gnu::noinline]] static void abort_on_overflow() {
+    abort_on_failed_check("size <= Capacity", __FILE__, __LINE__,
+                          fmt::format("encoding exceeds capacity {}", Capacity));
+  }
+
   size_t size_ = 0;
   std::array<uint8_t, Capacity> bytes_;
 };
@@ -63,7 +69,7 @@ class BasicByteWriter {
  public:
   explicit BasicByteWriter(Output& output) : output_(output) {}
 
-  void write_raw(ByteView bytes) {
+  [[gnu::always_inline]] void write_raw(ByteView bytes) {
     if constexpr (std::is_same_v<Output, Bytes>) {
       output_.insert(output_.end(), bytes.begin(), bytes.end());
     } else {
@@ -140,10 +146,7 @@ class ByteReader {
   explicit ByteReader(const SharedBytes& input) : remaining_(input.get_view()), owner_(&input) {}
 
   ByteView read_raw(size_t size) {
-    if (size > remaining_.size()) {
-      throw_error(ErrorCode::invalid_argument, "truncated input: expected {} bytes, found {}", size,
-                  remaining_.size());
-    }
+    if (size > remaining_.size()) throw_truncation_error(size, remaining_.size());
     const ByteView bytes = remaining_.first(size);
     remaining_ = remaining_.subspan(size);
     return bytes;
@@ -164,6 +167,12 @@ class ByteReader {
   }
 
  private:
+  // Without the message, read_raw is inlined.
+  [[noreturn, gnu::cold, gnu::noinline]] static void throw_truncation_error(size_t expected_size,
+                                                                            size_t actual_size) {
+    throw_error(ErrorCode::invalid_argument, "truncated input: expected {} bytes, found {}", expected_size,
+                actual_size);
+  }
   template <ScalarField Value>
   void read_field(Value& value) {
     std::memcpy(&value, read_raw(sizeof value).data(), sizeof value);

@@ -11,6 +11,7 @@ std::vector<EntryPayment> list_entry_payments(const FrameContent& frame,
   auto result = results.begin();
   LogIndex next_index = frame.header.first_index + frame.control_entries.size();
   std::vector<EntryPayment> payments;
+  payments.reserve(results.size());
   for (const SharedBatch& batch : batches) {
     const std::string member(batch->member);
     for (auto item = batch->items.begin(); item != batch->items.end() && result != results.end();

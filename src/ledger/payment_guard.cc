@@ -35,6 +35,7 @@ void PaymentGuard::prefetch_slots(const TransferKeys& keys, PrefetchList& list) 
   for (const PermanentKey& flag_key : keys.get_flag_keys()) prefetch_use(get_fingerprint_key(flag_key));
   if (keys.resend_keys.has_transaction_id && keys.has_identity())
     tables_.prefetch_key(KeySet::names, keys.resend_keys.dated_key, list);
+  if (const uint64_t key = keys.resend_keys.message_transaction_key; key != 0) prefetch_use(key);
   if (!keys.message_key) return;
   tables_.prefetch_key(KeySet::names, *keys.message_key, list);
   if (keys.has_identity()) prefetch_use(keys.message_key->high);

@@ -1,5 +1,7 @@
 #include "ledger/permanent_keys.h"
 
+#include <fmt/compile.h>
+
 #include "api/reference.h"
 #include "common/codec.h"
 
@@ -12,7 +14,7 @@ PermanentKey compute_permanent_reference_key(std::string_view member, std::strin
 
 PermanentKey compute_permanent_message_key(std::string_view member, ShortDigest message_key) {
   std::array<char, max_reference_bytes> reference{};
-  const char* end = fmt::format_to(reference.data(), "lemark-message/{:016x}/0", message_key);
+  const char* end = fmt::format_to(reference.data(), FMT_COMPILE("lemark-message/{:016x}/0"), message_key);
   return to_permanent_key(compute_identity_key(member, {reference.data(), end}));
 }
 

@@ -4,6 +4,8 @@
 #include <absl/strings/match.h>
 #include <xxhash.h>
 
+#include "common/substring_search.h"
+
 namespace lemark {
 namespace {
 
@@ -21,7 +23,8 @@ uint64_t hash_text(std::string_view text, uint64_t seed) {
 
 // Returns the offset after the next `name` that can begin the local name of a start tag or an end tag.
 size_t find_tag_name_end(std::string_view text, std::string_view name, size_t offset = 1) {
-  for (offset = text.find(name, offset); offset != text.npos; offset = text.find(name, offset + 1)) {
+  for (offset = find_substring(text, name, offset); offset != text.npos;
+       offset = find_substring(text, name, offset + 1)) {
     if ("<:/"sv.find(text[offset - 1]) != text.npos) return offset + name.size();
   }
   return text.npos;

@@ -104,11 +104,14 @@ class RecordTable {
     verify_record(position);
     return records_[position];
   }
-  // The bytes of each record.
-  Bytes encode_records() const {
-    Bytes encoded(records_.size() * sizeof(Record));
+  // Returns `prefix`, followed by the bytes of each record.
+  Bytes encode_records(Bytes prefix = {}) const {
+    Bytes encoded = std::move(prefix);
+    const size_t offset = encoded.size();
+    encoded.resize(offset + records_.size() * sizeof(Record));
     for (size_t position = 0; position < records_.size(); ++position)
-      std::memcpy(&encoded[position * sizeof(Record)], &get_verified_record(position), sizeof(Record));
+      std::memcpy(&encoded[offset + position * sizeof(Record)], &get_verified_record(position),
+                  sizeof(Record));
     return encoded;
   }
   void verify_records() const {

@@ -147,7 +147,7 @@ void TableImage::replace_segments(const PieceStore& store,
       segment_pieces_.push_back(*sealed);
       continue;
     }
-    const Bytes content = encode_table_piece(recent_uses_table_number, segment->encode_records());
+    const Bytes content = segment->encode_records(encode_table_piece(recent_uses_table_number, {}));
     const PieceId id = compute_piece_id(content);
     if (std::ranges::count(old_pieces, id, &TablePiece::id) == 0) store.write_piece(id, content);
     segment_pieces_.push_back({id, end_index});
