@@ -2,6 +2,7 @@
 
 #include <sys/mman.h>
 
+#include <algorithm>
 #include <array>
 #include <map>
 #include <mutex>
@@ -14,9 +15,13 @@ namespace {
 
 constexpr size_t huge_page_bytes = size_t{2} << 20;
 // Large enough that its unaligned ends, which get ordinary pages, are a small part.
-constexpr size_t region_bytes = 32 * huge_page_bytes;
-// The growth of all tables between two calls of prefault_huge_pages, at about 400,000 payments a second.
-constexpr size_t prefaulted_bytes = 8 * huge_page_bytes;
+constexpr size_t region_bytes = 64 * huge_page_bytes;
+// The reserve is half of the used bytes, within these limits. The minimum is the steady growth of all tables
+// between two calls of prefault_huge_pages, at about 400,000 payments a second. The maximum covers the
+// indexes of the segments after a snapshot point, which reach their size within about 50,000 payments.
+constexpr size_t min_reserve_bytes = 8 * huge_page_bytes;
+constexpr size_t max_reserve_bytes = 48 * huge_page_bytes;
+static_assert(max_reserve_bytes <= region_bytes);
 constexpr size_t block_alignment = 64;
 
 class BlockPool {
@@ -32,6 +37,7 @@ class BlockPool {
       unused_bytes_ = next_region_.empty() ? map_region() : std::exchange(next_region_, {});
     void* block = unused_bytes_.data();
     unused_bytes_ = unused_bytes_.subspan(byte_count);
+    used_byte_count_ += byte_count;
     return block;
   }
 
@@ -40,9 +46,10 @@ class BlockPool {
     free_blocks_[byte_count].push_back(block);
   }
 
-  // The next `byte_count` bytes that take_block will use, at most.
-  std::array<std::span<std::byte>, 2> reserve_bytes(size_t byte_count) {
+  // The next bytes that take_block will use.
+  std::array<std::span<std::byte>, 2> reserve_bytes() {
     const std::lock_guard lock(mutex_);
+    const size_t byte_count = std::clamp(used_byte_count_ / 2, min_reserve_bytes, max_reserve_bytes);
     if (unused_bytes_.data() == nullptr) return {};
     if (unused_bytes_.size() >= byte_count) return {unused_bytes_.first(byte_count)};
     if (next_region_.empty()) next_region_ = map_region();
@@ -62,6 +69,7 @@ class BlockPool {
   std::map<size_t, std::vector<void*>> free_blocks_;  // By size.
   std::span<std::byte> unused_bytes_;
   std::span<std::byte> next_region_;
+  size_t used_byte_count_ = 0;  // With the free blocks.
 };
 
 // It is never destroyed, since a static object may free its blocks at exit.
@@ -82,7 +90,7 @@ void* allocate_huge_page_block(size_t byte_count) {
 }
 
 void prefault_huge_pages() {
-  for (const std::span<std::byte> bytes : get_block_pool().reserve_bytes(prefaulted_bytes)) {
+  for (const std::span<std::byte> bytes : get_block_pool().reserve_bytes()) {
     // One call per page, because each delays the other threads' mmap calls.
     for (size_t offset = -reinterpret_cast<uintptr_t>(bytes.data()) % huge_page_bytes; offset < bytes.size();
          offset += huge_page_bytes) {

@@ -31,8 +31,9 @@ class File {
   virtual uint64_t get_size() const = 0;
   // A value that survives renames and restarts, and differs for any copy of the file.
   virtual Bytes get_identity() const = 0;
-  // Evicts the file's clean pages from the page cache.
-  virtual void evict_cached_pages() = 0;
+  // Evicts the clean pages among the first `size` bytes from the page cache. 0 stands for the whole file.
+  virtual void evict_cached_prefix(uint64_t size) = 0;
+  void evict_cached_pages() { evict_cached_prefix(0); }
   // Holds an exclusive lock until the file is closed. Throws if another process holds it.
   virtual void acquire_lock() = 0;
 };

@@ -51,7 +51,7 @@ class MonitoredFileSystem::MonitoredFile final : public File {
   void sync_data() override { file_->sync_data(); }
   uint64_t get_size() const override { return file_->get_size(); }
   Bytes get_identity() const override { return file_->get_identity(); }
-  void evict_cached_pages() override { file_->evict_cached_pages(); }
+  void evict_cached_prefix(uint64_t size) override { file_->evict_cached_prefix(size); }
   void acquire_lock() override { file_->acquire_lock(); }
 
  private:

@@ -117,7 +117,9 @@ class PosixFile final : public File {
     return encode_fields(attributes.stx_ino, attributes.stx_btime.tv_sec, attributes.stx_btime.tv_nsec);
   }
 
-  void evict_cached_pages() override { ::posix_fadvise(descriptor_, 0, 0, POSIX_FADV_DONTNEED); }
+  void evict_cached_prefix(uint64_t size) override {
+    ::posix_fadvise(descriptor_, 0, static_cast<off_t>(size), POSIX_FADV_DONTNEED);
+  }
 
   void disable_readahead() const { ::posix_fadvise(descriptor_, 0, 0, POSIX_FADV_RANDOM); }
 

@@ -15,6 +15,7 @@ namespace {
 
 constexpr size_t max_buffered_bytes = size_t{1} << 20;
 constexpr size_t max_cached_table_count = 16;
+constexpr uint64_t eviction_step_count = 32;
 constexpr std::string_view copy_extension = ".tmp";
 
 constexpr size_t replay_group_record_count = 128;
@@ -48,6 +49,18 @@ struct LogStore::State {
     active_file->write_at(written_offset, buffer);
     written_offset += buffer.size();
     buffer.clear();
+    evict_previous_file_prefix();
+  }
+
+  // Followers rarely lag by a whole file, and reusing cached pages is cheaper than growing the cache. To
+  // evict a whole file takes about 10 ms, so that is done in steps, while the active file's last quarter is
+  // written.
+  void evict_previous_file_prefix() {
+    const uint64_t step_bytes = std::max<uint64_t>(options.segment_bytes / eviction_step_count, 1);
+    const uint64_t unused_bytes = options.segment_bytes - std::min(options.segment_bytes, written_offset);
+    const uint64_t retained_bytes = std::min(options.segment_bytes, 4 * unused_bytes);
+    const uint64_t size = (options.segment_bytes - retained_bytes) / step_bytes * step_bytes;
+    if (previous_file && size > evicted_bytes) previous_file->evict_cached_prefix(evicted_bytes = size);
   }
 
   void sync_active_file() {
@@ -106,9 +119,9 @@ struct LogStore::State {
       active_file->truncate_to(written_offset);
       sync_active_file();
     }
-    // Followers rarely lag by a whole file, and reusing cached pages is cheaper than growing the cache.
     if (previous_file) previous_file->evict_cached_pages();
     previous_file = active_file;
+    evicted_bytes = 0;
     activate_log_file(log_file, file_system.open_file(get_file_path(log_file), OpenMode::create_or_truncate),
                       0);
     next_index = log_file;
@@ -363,6 +376,7 @@ struct LogStore::State {
   Bytes buffer;                  // The records after written_offset.
   std::optional<CommitCertificate> highest_certificate;
   std::shared_ptr<File> previous_file;
+  uint64_t evicted_bytes = 0;  // At the start of previous_file.
 
   // `mutex` guards these. An append or a sync never holds it during I/O; a truncation or a replay does.
   struct CachedTable {

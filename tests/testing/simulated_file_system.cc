@@ -126,6 +126,7 @@ struct SimulatedFileSystem::State {
   uint64_t scheduled_success_count = 0;
   uint64_t scheduled_failure_count = 0;
   uint64_t injected_failure_count = 0;
+  EvictionObserver observe_eviction;
 };
 
 class SimulatedFileSystem::OpenFile final : public File {
@@ -183,7 +184,10 @@ class SimulatedFileSystem::OpenFile final : public File {
 
   Bytes get_identity() const override { return encode_fields(inode_->get_number()); }
   // The simulated disk has no page cache, and only one process uses it.
-  void evict_cached_pages() override {}
+  void evict_cached_prefix(uint64_t size) override {
+    const std::lock_guard lock(state_->mutex);
+    if (state_->observe_eviction) state_->observe_eviction(path_, size);
+  }
   void acquire_lock() override {}
 
  private:
@@ -327,6 +331,11 @@ uint64_t SimulatedFileSystem::get_injected_failure_count() const {
 void SimulatedFileSystem::set_capacity(uint64_t capacity_bytes) {
   const std::lock_guard lock(state_->mutex);
   state_->capacity_bytes = capacity_bytes;
+}
+
+void SimulatedFileSystem::set_eviction_observer(EvictionObserver observe_eviction) {
+  const std::lock_guard lock(state_->mutex);
+  state_->observe_eviction = std::move(observe_eviction);
 }
 
 uint64_t SimulatedFileSystem::get_used_bytes() const {

@@ -52,6 +52,9 @@ class SimulatedFileSystem final : public FileSystem {
   // A call that would raise the total of all file sizes above `capacity_bytes` throws Error(io_failure).
   void set_capacity(uint64_t capacity_bytes);
   uint64_t get_used_bytes() const;
+  // `observe_eviction` gets each call of File::evict_cached_prefix, and must not use this file system.
+  using EvictionObserver = std::function<void(const std::filesystem::path& path, uint64_t size)>;
+  void set_eviction_observer(EvictionObserver observe_eviction);
 
   // These model an operator or a hostile host. They are recursive, durable at once, and never fail.
   DirectoryImage copy_directory(const std::filesystem::path& path) const;

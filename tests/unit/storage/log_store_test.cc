@@ -66,6 +66,24 @@ class LogStoreTest : public testing::Test {
   std::optional<LogStore> log_;
 };
 
+TEST_F(LogStoreTest, EvictsThePreviousFileInStepsNearTheEndOfTheActiveFile) {
+  constexpr uint64_t segment_bytes = 256 << 10;
+  log_.emplace(file_system_, "/log", LogStoreOptions{segment_bytes});
+  replay_content(*log_);
+  LogIndex next_index = 1;
+  uint64_t evicted_bytes = 0;
+  bool is_evicted = false;
+  file_system_.set_eviction_observer([&](const std::filesystem::path& path, uint64_t size) {
+    EXPECT_EQ(path, get_file_path(1));
+    EXPECT_GT(next_index / 2 * make_frame(1, 1)->encoded.size(), segment_bytes * 3 / 2);
+    is_evicted = size == 0;
+    const uint64_t end_offset = is_evicted ? segment_bytes : size;
+    EXPECT_LE(end_offset - std::exchange(evicted_bytes, end_offset), segment_bytes / 32);
+  });
+  for (; !is_evicted && next_index < 4000; next_index += 2) append_frames(1, next_index, next_index + 1);
+  EXPECT_TRUE(is_evicted);
+}
+
 TEST_F(LogStoreTest, KeepsTheRecordsOfAnInterruptedQuarantine) {
   append_frames(1, 1, 10);
   const LogContent expected_content = reopen_log();
