@@ -165,15 +165,12 @@ std::vector<SharedFrame> History::read_frames(LogIndex index) const try {
 }
 
 StoredTransfer History::read_transfer(LogIndex index) const {
-  const SharedFrame frame = read_frames(index).front();
-  const std::vector<TransferResult> results = decode_results(frame->results.get_view());
-  auto result = results.begin();
-  LogIndex next_index = frame->header.first_index + frame->control_entries.size();
-  for (const SharedBatch& batch : decompress_batches(frame->batches)) {
-    for (size_t offset = 0; offset < batch->items.size() && result != results.end(); ++offset, ++result) {
-      if (result->disposition == Disposition::appended && next_index++ == index) return {batch, offset};
-    }
-  }
+  SharedDecodedFrame decoded = transfer_cache_.find_frame(index);
+  if (decoded == nullptr) decoded = transfer_cache_.add_frame(read_frames(index).front());
+  const SharedFrame& frame = decoded->frame;
+  const LogIndex first_index = frame->header.first_index + frame->control_entries.size();
+  const LogIndex next_index = first_index + decoded->transfers.size();
+  if (first_index <= index && index < next_index) return decoded->transfers[index - first_index];
   if (index < next_index || index - next_index >= frame->scheduled_entries.size())
     throw_error(ErrorCode::not_found, "entry {} is not a transfer", index);
   const auto body = decode_value<TransferBody>(frame->scheduled_entries[index - next_index].get_view());

@@ -2,14 +2,9 @@
 
 #include "history/reference_finder.h"
 #include "history/spelling_index.h"
+#include "history/transfer_cache.h"
 
 namespace lemark {
-
-// A transfer as its member signed it: batch->items[offset] has the payload.
-struct StoredTransfer {
-  SharedBatch batch;
-  size_t offset = 0;
-};
 
 // The committed ledger from index 1 on, wherever it is stored: in memory, in sealed segments on the local
 // disk, or in archives. Everything that it returns has been checked against a certified root.
@@ -99,6 +94,7 @@ class History {
   mutable SegmentStore store_;
   mutable ReferenceTree reference_tree_;
   mutable SpellingIndex spellings_;
+  mutable TransferCache transfer_cache_;
 
   mutable std::mutex mutex_;
   UnsealedSegments unsealed_;

@@ -216,6 +216,8 @@ void TestReplica::expect_complete_history(size_t stride) const {
     verify_receipt_range(*receipt);
     const Checkpoint& checkpoint = receipt->certificate->checkpoint;
     ASSERT_EQ(checkpoint, chain.certificates.at(checkpoint.id.index)->checkpoint);
+    // read_transfer can answer from its cache.
+    ASSERT_LE(history->read_frames(index).front()->header.first_index, index);
     const StoredTransfer transfer = history->read_transfer(index);
     ASSERT_EQ(to_string_view(transfer.batch->items[transfer.offset].payload),
               fmt::format("payload {}", number));
