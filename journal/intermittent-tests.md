@@ -35,10 +35,6 @@ A brief backlog at the first check now postpones the selection, where it cancell
 | `test_systemd_unit_does_not_restart_after_a_refused_pin` | The gateway listened on its default port, which another test had reserved | It uses free ports |
 | `test_member_with_a_token_connects_while_its_clock_is_two_hours_behind` | This expected failure required `certificate expired`. The error names only the last attempt, which the deadline once ended first | The same read must succeed with the right clock, and time out with the wrong one |
 
-The first two keep their assertions. Nobody else has reviewed these changes.
+The first two keep their assertions. All three were [reviewed](changed-tests-of-version-5.md#second-review).
 
-## Unexplained
-
-`test_entries_between_two_lost_frames_keep_their_receipts_or_their_frames` failed once, beside a full CI run: for 120 s, r3's `history_lost_entries` was not the 166 entries that the governors had signed.
-The gauge's value and the logs were not kept. In over 240 repetitions of those steps under load, twelve at a time, all three replicas reached the signed count within 20 s.
-So we do not know whether the backfill stalled, or found entries of a signed range. The test is unchanged.
+`test_entries_between_two_lost_frames_keep_their_receipts_or_their_frames` failed once, for a [bug of the product](bug-backfill-replaces-frontier.md).

@@ -166,6 +166,10 @@ std::vector<MerkleFrontier> SegmentStore::list_uncataloged_frontiers() const {
     for (const uint64_t tree_size : {manifest.range.first_index, manifest.range.last_index + 1})
       frontiers.push_back(build_frontier(make_manifest_node_reader(manifest), tree_size));
   });
+  describe_failure([&] {
+    const Bytes encoded = read_file(file_system_, directory_ / recovered_frontiers_file_name);
+    std::ranges::move(decode_value<std::vector<MerkleFrontier>>(encoded), std::back_inserter(frontiers));
+  });
   return frontiers;
 }
 

@@ -34,6 +34,9 @@ struct IndexPart {
 
 std::string format_local_object_name(IndexRange range, ObjectKind kind);
 
+// A disaster recovery stores the frontier after each lost range in this file, which no replica changes.
+constexpr std::string_view recovered_frontiers_file_name = "recovered-frontiers";
+
 // The sealed segments: their catalog, and their copies on the local disk and in the archives. A segment
 // that this replica sealed from its log has no local frames file, because the log holds its frames.
 // Thread-safe.
@@ -108,7 +111,8 @@ class SegmentStore {
   bool is_recently_verified(const SegmentRecord& record) const;
   std::filesystem::path get_local_path(IndexRange range, ObjectKind kind) const;
   // Returns the unverified frontiers at both ends of the earliest local manifest that starts in a gap of the
-  // catalog, if it is readable. A disaster recovery stores such a manifest after lost entries.
+  // catalog, and then those of recovered_frontiers_file_name. It omits an unreadable file. A disaster
+  // recovery stores both after lost entries, and one of release 1.3.0 only the manifests.
   std::vector<MerkleFrontier> list_uncataloged_frontiers() const;
 
  private:

@@ -434,6 +434,8 @@ void copy_ledger(const SalvagedLedger& ledger, const std::filesystem::path& data
       write_history_file(data_directory, format_local_object_name(manifest.range, ObjectKind::manifest),
                          encode_segment_manifest(manifest));
     }
+    if (!history.frontiers.empty())
+      write_history_file(data_directory, recovered_frontiers_file_name, encode_fields(history.frontiers));
   }
   read_ledger_frames(ledger.source, ledger.last_index, append_frame);
   if (!ledger.certified_catalog.empty())

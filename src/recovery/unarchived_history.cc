@@ -188,10 +188,11 @@ void select_frontier_manifest(const AuditContext& context, const StoredSnapshot&
   history.first_provable_index = range.last_index + 1;
   const auto try_manifest = [&](LogIndex index, const std::filesystem::path& path) {
     SegmentManifest manifest = read_segment_manifest(path);
-    verify_frames(context.pool, history, build_frontier(make_manifest_node_reader(manifest), index),
-                  snapshot.get_checkpoint());
+    const MerkleFrontier frontier = build_frontier(make_manifest_node_reader(manifest), index);
+    verify_frames(context.pool, history, frontier, snapshot.get_checkpoint());
     history.first_provable_index = index;
     history.frontier_manifests = {std::move(manifest)};
+    history.frontiers = {frontier};
   };
   size_t attempt_count = 0;
   for (const auto& entry : list_frontier_manifests(context, snapshot.get_configurations(), range)) {
@@ -211,9 +212,9 @@ void exclude_provable_fragments(const AuditContext& context, const Configuration
     if (intact.first_index <= ranges.back().first_index) continue;
     const auto try_manifest = [&](LogIndex index, const std::filesystem::path& path) {
       SegmentManifest manifest = read_segment_manifest(path);
-      const auto certificate = find_certificate_before_loss(
-          context, configurations, history.fragments,
-          build_frontier(make_manifest_node_reader(manifest), index), intact.last_index + 1);
+      const MerkleFrontier frontier = build_frontier(make_manifest_node_reader(manifest), index);
+      const auto certificate = find_certificate_before_loss(context, configurations, history.fragments,
+                                                            frontier, intact.last_index + 1);
       if (!certificate) return;
       const LostRange later{certificate->checkpoint.get_tree_size(), ranges.back().last_index,
                             ranges.back().missing_index, encode_fields(SegmentAnchor{*certificate})};
@@ -221,6 +222,7 @@ void exclude_provable_fragments(const AuditContext& context, const Configuration
       ranges.back().missing_index = intact.first_index - 1;
       ranges.push_back(later);
       history.frontier_manifests.push_back(std::move(manifest));
+      history.frontiers.push_back(frontier);
     };
     size_t attempt_count = 0;
     for (const auto& entry : list_frontier_manifests(context, configurations, intact)) {

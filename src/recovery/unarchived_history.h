@@ -17,6 +17,9 @@ struct UnarchivedHistory {
   // Have the frontier after each of unprovable_ranges, unless an intact archived segment or the snapshot
   // does.
   std::vector<SegmentManifest> frontier_manifests;
+  // Those frontiers. A replica replaces a manifest with the segment of its first index, which can precede the
+  // lost range.
+  std::vector<MerkleFrontier> frontiers;
   // What governors sign: the lost ranges, extended to the nearest entries that the new replicas can prove.
   std::vector<LostRange> unprovable_ranges;
 

@@ -2,6 +2,7 @@
 
 import re
 import shutil
+from bisect import bisect_right
 from datetime import timedelta
 from functools import partial
 
@@ -205,12 +206,17 @@ def test_payments_that_a_lost_range_may_hold_are_refused(start_cluster, archives
     assert sender.get_paid_minor() == initial_minor + 200
 
 
+def find_log_frame(disk, frames, index):
+    """Returns the path of the log file with entry `index`, and that entry's element of `frames`."""
+    path = max(path for path in disk.glob("log/*.log") if int(path.stem) <= index)
+    return path, next(frame for frame in frames if index in frame.indexes)
+
+
 def test_entries_between_two_lost_frames_keep_their_receipts_or_their_frames(start_cluster):
     cluster, history, frames, first_frame = create_damaged_ledger(start_cluster)
     disk = cluster.directory / "data/r0"
-    second_frame = next(frame for frame in frames if 900 in frame.indexes)
-    paths = sorted(disk.glob("log/*.log"))
-    corrupt_frame([path for path in paths if int(path.stem) <= 900][-1], second_frame)
+    second_path, second_frame = find_log_frame(disk, frames, 900)
+    corrupt_frame(second_path, second_frame)
     # These two have the frontier after the first damaged frame.
     starts = list_segment_starts(disk)
     position = next(position for position, index in enumerate(starts) if index >= first_frame.indexes.stop)
@@ -245,3 +251,29 @@ def test_hole_in_a_signed_range_hides_no_earlier_segment(start_cluster, archives
     wait_for_lost_entries(cluster, int(name[21:41]) + 1 - int(name[:20]))
     for name in NAMES:
         get_receipt(cluster, name, "--reference", "old1-0-0").check_returncode()
+
+
+@pytest.mark.parametrize("loss_position", [0, 1])
+def test_frontier_at_the_end_of_a_damaged_segment_proves_the_later_entries(start_cluster, loss_position):
+    """Of two losses, the one at `loss_position` is in a segment whose successor has no manifest."""
+    cluster, history, frames, first_frame = create_damaged_ledger(start_cluster)
+    disk = cluster.directory / "data/r0"
+    starts = list_segment_starts(disk)
+    position = bisect_right(starts, first_frame.indexes.start)
+    first_end_index = starts[position]
+    frame_starts = {frame.indexes.stop: frame.indexes.start for frame in frames}
+    second_end_index = max(
+        index for index in starts[1 : bisect_right(starts, 700) + 1] if frame_starts[index] not in starts
+    )
+    # The first loss includes its segment's first entry, so no replica replaces that segment's manifest.
+    # The second one does not, so a replica replaces its manifest before it has rebuilt the later entries.
+    for index in (starts[position - 1], second_end_index - 1):
+        if index not in first_frame.indexes:
+            corrupt_frame(*find_log_frame(disk, frames, index))
+    (disk / f"history/{(first_end_index, second_end_index)[loss_position]:020}.manifest").unlink()
+    signed_ranges = parse_signed_ranges(recover_without_health_check(cluster, disk, NAMES))
+    assert [signed_range.stop for signed_range in signed_ranges] == [first_end_index, second_end_index]
+    wait_for_lost_entries(cluster, sum(map(len, signed_ranges)))
+    for name, start_index in zip(NAMES, (second_end_index, first_end_index, second_end_index)):
+        receipt = next(receipt for _, receipt in history if receipt.index >= start_index)
+        get_receipt(cluster, name, "--transaction-id", receipt.leaf.transaction_id).check_returncode()
