@@ -3,8 +3,8 @@
 A model that wrote none of the changes made this review by reading. It built and ran nothing, so "pass" and "fail" are expectations.
 It covers every file in `tests` and `sdk/python/tests` that lost lines from 3e76b12b to ba441cdc, and the unmerged change of `test_lost_ranges.py` (3db7e19f).
 
-8923587b then applied the remedies of the table "Weaker", except that for `test_final_status_of_resends.py`. Nobody has reviewed that commit.
-Of the last table's edits, only the snapshot interval of `split_in_half` is applied.
+8923587b then applied the remedies of the table "Weaker", except that for `test_final_status_of_resends.py`. The [second review](#second-review) covers that commit,
+and has the present state of the tests that were loosened before 1.3.0.
 
 ## Changes since 1.3.0
 
@@ -51,7 +51,7 @@ Of the last table's edits, only the snapshot interval of `split_in_half` is appl
 
 ## Tests that were loosened before 1.3.0
 
-None of the 13 is fully restored.
+At the time of this review, none of the 13 was fully restored.
 
 | Test | State | Edit that restores it | Expected result |
 |---|---|---|---|
@@ -71,3 +71,39 @@ None of the 13 is fully restored.
 | Full-disk scenario | Still 28 bytes at version 4. Version 3 has the original limit | Pass 0 instead of 28 | Fail: the permanent keys alone exceed the disk |
 | Random clock scenario | Its snapshot interval is 20 again. The reset follows its own assertions | Remove its last paragraph | Fail: the final audit needs healthy replicas. No edit is advised |
 | Client, HTTP/2 and transport unit tests | Still above the simulators' priority | Remove `nice -n 19` from `run_ctest` in `scripts/test.sh` | Intermittent under load, since they race real timeouts |
+
+## Second review
+
+Another model, which wrote none of these changes, read every line that ba441cdc..4ff798a8 removes from a test, and the added lines of the existing tests' setups.
+
+| Change | Verdict |
+|---|---|
+| The remedies of 8923587b | Stricter, as the table "Weaker" asks. `_are_all_recovered` is that of 1.3.0 again. Seeds 3001 to 3039 of `--queues` run rules version 2, and 40 others run version 3 |
+| The mutant `committed_reference_is_unknown` has a second edit | Equal: the product has a second search, and the mutant must pass both to give its wrong answer |
+| `test_lost_ranges.py` and `reference_list_test.cc` need `--verbatim` for a reference with a delimiter | Changed with the product. The same references must never pay, and more lists are refused |
+| `wait_until_logs_lack` before a segment is deleted | Equal: it ensures the loss that the tests assume |
+| `test_flagged_payment_gets_a_report`, `test_systemd_unit_does_not_restart_after_a_refused_pin`, `use_volumes` | Equal: only their setups changed |
+| `test_member_with_a_token_connects_while_its_clock_is_two_hours_behind` | Equal: the control attributes the timeout to the clock |
+| The recovery test of `split_in_half`, `test_lost_keys.py`, `GeneratedHistoryTest` | Stricter |
+| `Pkcs11KeyTest` disables the leak check of its thread | **Weaker than a suppression.** SoftHSM leaks an ASN.1 string, and libcrypto has no frame pointers, so no suppression can name that caller. A leak of our own on that thread is hidden too, in these two new tests only |
+| `test_prepare_stops_at_a_fork_that_only_archives_show` | It fails without the call of `check_archived_segments`: `prepare` then succeeds |
+
+### The 13 tests that were loosened before 1.3.0
+
+The edits of this table are the reviewer's own, and only add assertions, cases or shorter limits.
+
+| Test | State |
+|---|---|
+| `test_repeated_large_batches.py` | **Restored** |
+| Former expected failures | **Restored:** 10 s for the key's erasure, 10 s for the omitted promotion, and 5 s each for the trace's delivery and for the verdict, which a restart of the validator now separates |
+| `test_slow_link_carries_no_discarded_pages` | **As strict about the link's use:** its responses must fit into the original 30 s of the link, and take 22.3 s. The timeout stays at 45 s, so idle time of the link has more room than before. The read takes 24 s |
+| `generated_history_test` | **Restored at version 5 for messages whose transactions all have a `TxId`.** The others keep the flag, since nothing links their unflagged resend to its payment |
+| Three tests of `split_in_half` | The snapshots are **restored.** The timeouts only help the adversary to create the fork, and no assertion depends on them: as strict |
+| Random clock scenario | As strict: the reset follows all of its assertions |
+| Client, HTTP/2 and transport unit tests | Equal assertions, under less contention |
+| `check_lost_entries` | Not restored: it skips one ID that had no receipt, for a stated limit |
+| `test_random_resends` | Not restored: it is as strict about double payments, and weaker about refusals, which [are the design](held-references.md) |
+| Full-disk scenario | Not restored from version 4 on, whose permanent keys need the 28 bytes. Version 3 has the original limit |
+| `longer_overload_spares_member_at_a_shared_origin` | Not restored: the client that ignores redirects is a known issue |
+| Origin's window | Not restored: the test follows a setting of the product |
+| Overload scenarios | Not reviewed here: their seeds belong to the work on flow control |

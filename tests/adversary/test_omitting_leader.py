@@ -65,6 +65,8 @@ def test_followers_replace_a_leader_that_omits_a_promotion(start_cluster):
     apply_change(cluster, "--demote-replica", "r3", "--allow-site-majority")
     path = propose_change(cluster, "--promote-replica", "r3", "--allow-site-majority")
     with lead_with_attack(cluster, "postpone_proposals"):
+        cluster.run_command("governance", "submit", path, "--timeout", 10, check=False)
+        assert count_events(cluster, ["r1", "r2"], "leader_ignored_clients")
         assert cluster.run_json("governance", "submit", path, "--timeout", 100)["configuration_number"] == 2
         assert count_events(cluster, ["r0"], "attempted_postpone_proposals")
 

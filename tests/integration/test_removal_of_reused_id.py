@@ -17,5 +17,5 @@ def test_removed_replica_erases_its_key_after_its_id_has_passed_on(cluster, tmp_
     (cluster.directory / "history.txt").rename(tmp_path / "history.txt")
     cluster.run_command("cluster", "start", "--replica", "r0", "--timeout", 5, check=False)
     key_path = cluster.directory / "signers/r0/key.pem"
-    wait_until(lambda: not key_path.exists(), "r0 has erased its key")
+    wait_until(lambda: not key_path.exists(), "r0 has erased its key", timeout=10)
     (tmp_path / "history.txt").replace(cluster.directory / "history.txt")

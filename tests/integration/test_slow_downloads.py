@@ -44,10 +44,13 @@ def test_slow_link_carries_no_discarded_pages(start_cluster, tmp_path, bytes_per
     with ExitStack() as stack:
         proxies = limit_member_link(stack, cluster, bytes_per_second).values()
         gateway = Gateway(cluster, "bank02", tmp_path / "token", "--timeout", timeout)
+        initial_bytes = sum(proxy.response_bytes for proxy in proxies)
         status, page = gateway.send_request("GET", "/v1/incoming-payments?cursor=0&limit=2048")
         assert status == 200, page
         min_page_bytes = 1800 * 100
         assert sum(proxy.response_bytes > min_page_bytes for proxy in proxies) == 2
+        link_seconds = (sum(proxy.response_bytes for proxy in proxies) - initial_bytes) / bytes_per_second
+        assert link_seconds < 30, "the responses occupy the link for longer than the default timeout"
 
 
 def test_backlog_does_not_wait_for_the_only_slow_replica(cluster, tmp_path):

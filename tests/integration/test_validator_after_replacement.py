@@ -31,18 +31,19 @@ def test_verdict_stays_valid_if_the_validator_is_killed_after_a_replacement(
 @pytest.mark.parametrize("stops_before_removal", [False, True])
 def test_verdict_is_valid_after_a_replacement_while_the_validator_was_down(cluster, stops_before_removal):
     signer_directory = cluster.directory / "signers/r0"
+    stream_key_path = signer_directory / "stream-key"
     fetch_final_status(cluster)
     cluster.stop_replica("validator")
     if stops_before_removal:
         cluster.stop_replica("r0")
     replace_replica(cluster, "r0")
-    assert not (signer_directory / "key.pem").exists() and (signer_directory / "stream-key").exists()
+    assert not (signer_directory / "key.pem").exists() and stream_key_path.exists()
     cluster.start_replica("validator")
     if stops_before_removal:
         assert not fetch_final_status(cluster)["valid"]
         result = run_program("lemarkd", "--config", cluster.get_config_path("r0"), check=False)
         assert "removed it" in result.stderr
-    wait_until(lambda: not (signer_directory / "stream-key").exists(), "r0 has delivered its trace")
+    wait_until(lambda: not stream_key_path.exists(), "r0 has delivered its trace", timeout=5)
     cluster.kill_replicas("validator")
     cluster.start_replica("validator")
-    wait_until(lambda: fetch_final_status(cluster)["valid"], "the verdict is valid")
+    wait_until(lambda: fetch_final_status(cluster)["valid"], "the verdict is valid", timeout=5)

@@ -48,8 +48,9 @@ class Cluster:
         self.allow_lost_events = False
         # Set it if the test removes or restores a trace anchor, but loses no event.
         self.allow_unconfirmed_tails = False
-        # Set it if the test provokes a violation; it then checks validate_traces() itself.
+        # Set it if the test provokes an answer that fails the replica's own check.
         self.expect_withheld_answers = False
+        # Set it if the test provokes a violation; it then checks validate_traces() itself.
         self.expect_violation = False
         self._clients = []
         self._commands = []

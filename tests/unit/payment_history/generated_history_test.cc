@@ -158,7 +158,12 @@ class GeneratedHistory {
   // Each resend keeps a link to its payment that does not depend on which of the two arrives first.
   void resend_message(const GeneratedMessage& earlier, bool is_complete) {
     const bool is_recorded = earlier.recorded_count == earlier.transactions.size();
-    const bool is_flagged = draw_percent(40) || (!is_recorded && earlier.is_resend);
+    const bool has_transaction_id_links =
+        ledgers_.version >= format_version_5 &&
+        std::ranges::all_of(earlier.transactions,
+                            [](const auto& transaction) { return transaction.keys.transaction_id_key != 0; });
+    const bool is_flagged =
+        draw_percent(40) || (!is_recorded && earlier.is_resend && !has_transaction_id_links);
     const bool has_new_uetrs = draw_percent(60);
     const bool has_new_message_id = draw_percent(50) && (is_flagged || (is_recorded && !has_new_uetrs));
     const bool has_new_time = draw_percent(70);
