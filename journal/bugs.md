@@ -80,6 +80,7 @@ Each entry records one bug of release 1.1.0 or later: who found it, how it showe
 | [lost-and-found](bug-lost-and-found.md) | Audit and recovery failed on the root of an ext4 volume |
 | [recovery-drops-unreached-snapshot](bug-recovery-drops-unreached-snapshot.md) | A recovery dropped a snapshot that the archives did not reach |
 | [recovery-across-unarchived-gap](bug-recovery-across-unarchived-gap.md) | A recovery across one lost frame served no entry before the snapshot |
+| [backfill-replaces-frontier](bug-backfill-replaces-frontier.md) | After two lost ranges, no replica rebuilt the later entries |
 | [recovery-ignores-certified-catalog](bug-recovery-ignores-certified-catalog.md) | A recovery listed no loss although a certified catalog proved one |
 | [snapshot-path-hides-catalog](bug-snapshot-path-hides-catalog.md) | A recovery ignored the catalog beside a snapshot directory |
 | [recovery-drops-pending-change](bug-recovery-drops-pending-change.md) | A recovery kept the governance entry of a freeze, but dropped the freeze |
