@@ -42,7 +42,7 @@ Three replicas on two cores, with `batched` at 70,000/s for 6 s, which exceeds t
 | An account's page of the last 5 s is not paced | 84; 105 ms | 3.6; 2.9 s | 24; 1 | 722; 341 |
 | **From memory** | 101; 62; 63 ms | 0.60; 0.35; 0.24 s | 0 | Under 150 |
 
-The second row was not kept. Neither change has run on three sites. The trace checks do not cover `earlier`: a wrong one confirms nothing, unless another replica has given the same wrong balance. Python still reads the receipts.
+The second row was not kept. Neither change has run on three sites. The trace checks do not cover `earlier`: a wrong one confirms nothing, unless another replica has given the same wrong balance. Python followed [later](python-backlog.md#balances).
 A test context that never polls takes four replicas in turn, and a failed comparison now makes four requests. With a replica that forges balances, its 8 reads took over a minute, probably since every pair included that replica. Contexts that poll exclude the failed pair.
 
 ## Not changed

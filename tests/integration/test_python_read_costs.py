@@ -1,9 +1,11 @@
 """The Python client overlaps a read with its confirmation, and polls less on a ledger of many members."""
 
 import time
+from unittest.mock import Mock
 
 import pytest
 
+import lemark
 from lemark import Status
 from lemark.poll_share import PollShare
 from lemark.replica_tracker import ReplicaTracker
@@ -47,6 +49,13 @@ def test_confirming_call_starts_before_the_first_answer_and_must_agree(cluster, 
     events.clear()
     assert client.get_status(transfer.reference, transfer.created_at).is_settled
     assert [kind for kind, _ in events[:2]] == ["start", "wait"]
+
+
+def test_confirming_page_is_not_parsed_again(cluster, monkeypatch):
+    client = cluster.connect_client("bank01")
+    client.submit_transfers(create_transfers("paid", 10))
+    monkeypatch.setattr(lemark.receipt, "parse_leaf", parse_leaf := Mock(wraps=lemark.receipt.parse_leaf))
+    assert len(client.read_transfers().receipts) == parse_leaf.call_count == 10
 
 
 @pytest.mark.parametrize(

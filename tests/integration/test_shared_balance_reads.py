@@ -37,7 +37,10 @@ def test_waiting_read_refuses_an_index_that_a_recovery_has_revoked(cluster, tmp_
 
 @pytest.mark.parametrize("is_paired", [False, True])
 def test_python_reads_a_balance_that_outruns_the_comparison(cluster, monkeypatch, is_paired):
-    """After the first answer, and during a comparison, the account gains more transfers than are read."""
+    """After the first answer, and during a comparison, the account gains more transfers than are read.
+
+    As in release 1.3.0, no replica reports an earlier state.
+    """
     payer, numbers = cluster.connect_client("bank01"), itertools.count()
     client = cluster.connect_client("bank02", timeout=20)
     read_page, call_replica = lemark.balance.read_page, Connections.call_replica
@@ -79,12 +82,37 @@ def test_python_reads_a_balance_that_outruns_the_comparison(cluster, monkeypatch
 
     monkeypatch.setattr(lemark.balance, "CallPair", create_pair)
     monkeypatch.setattr(lemark.balance, "read_page", read_short_page)
+    monkeypatch.setattr(lemark.balance, "_confirm_earlier_state", lambda *_: False)
     if is_paired:
         monkeypatch.setattr(Connections, "start_unary_call", pay_between_paired_calls)
     else:  # As when the client knows no second healthy replica.
         monkeypatch.setattr(Connections, "call_replica", pay_after_first_balance)
     assert client.get_balance("bank02", "EUR").sequence == 64
     assert [pair._second_call is not None for pair in pairs] == [is_paired]
+
+
+@pytest.mark.parametrize("forged_minor", [0, 1])
+def test_python_confirms_a_busy_balance_without_receipts(cluster, monkeypatch, forged_minor):
+    """The account gains a transfer before each answer. The second answer is off by `forged_minor`."""
+    payer, client = cluster.connect_client("bank01"), cluster.connect_client("bank02")
+    call_replica, replicas = client._connections.call_replica, []
+
+    def pay_before_answer(replica, method, *arguments):
+        if method != "GetBalance":
+            return call_replica(replica, method, *arguments)
+        replicas.append(replica)
+        payer.submit_transfers(create_transfers(f"answer{len(replicas)}-", 1))
+        response = call_replica(replica, method, *arguments)
+        if response.sequence == 2:
+            response.balance_minor += forged_minor
+        return response
+
+    monkeypatch.setattr(client._connections, "call_replica", pay_before_answer)
+    monkeypatch.setattr(lemark.balance, "CallPair", lambda connections: CallPair(connections, False))
+    monkeypatch.setattr(lemark.balance, "read_page", read_page := MagicMock(wraps=lemark.balance.read_page))
+    balance = client.get_balance("bank02", "EUR")
+    assert balance.balance_minor == balance.sequence > 0
+    assert forged_minor or not read_page.called
 
 
 def test_reads_resume_after_an_outage_that_outlasts_their_timeout(cluster, tmp_path):

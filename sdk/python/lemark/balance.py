@@ -11,7 +11,7 @@ from .configuration import Replica
 from .connections import Connections
 from .errors import InvalidArgumentError, NotFoundError, UnavailableError
 from .feed import read_page
-from .reader import read_with_confirmation
+from .reader import read_with_confirmation, read_with_retries
 from .v1 import ledger_pb2
 
 # These bound the receipts that a replica can make a client read by claiming an old state.
@@ -59,8 +59,40 @@ def _advance_balance(
     return None
 
 
+def _confirm_earlier_state(
+    connections: Connections, account: str, currency: str, source: Replica, balance: Balance, deadline: float
+) -> bool:
+    """Whether a replica other than `source` has `balance` as the account's state at its commit_index.
+
+    A replica omits that state if the index is not recent, if it is busy, or in release 1.3.0.
+    """
+
+    def read_replica(replica: Replica, timeout: float) -> bool:
+        request = ledger_pb2.GetBalanceRequest(
+            account=account,
+            currency=currency,
+            min_commit_index=connections.commit_index,
+            earlier_index=balance.commit_index,
+        )
+        response = connections.call_replica(
+            replica, "GetBalance", request, ledger_pb2.GetBalanceResponse, timeout
+        )
+        earlier = response.earlier
+        is_equal = (earlier.balance_minor, earlier.sequence) == (balance.balance_minor, balance.sequence)
+        return replica != source and response.HasField("earlier") and is_equal
+
+    try:
+        return read_with_retries(connections, deadline, read_replica, [source])
+    except (InvalidArgumentError, NotFoundError):
+        return False
+
+
 def _read_balance(connections: Connections, account: str, currency: str, deadline: float) -> Balance:
-    """If two answers differ in `sequence`, the receipts between them must lead from one to the other."""
+    """Two answers for a busy account differ in `sequence`, and a further one must confirm the newer.
+
+    If that is a bad replica's, the older shows that its index is recent enough. Without a confirmation, the
+    receipts between them must lead from one to the other.
+    """
     balances: dict[Replica, Balance] = {}
     pair = CallPair(connections)
 
@@ -75,17 +107,22 @@ def _read_balance(connections: Connections, account: str, currency: str, deadlin
             response.balance_minor, response.debit_cap_minor, response.sequence, response.commit_index
         )
 
-    def compare_balances(*pair: Balance) -> Balance | None:
-        older, newer = sorted(pair, key=lambda balance: (balance.sequence, balance.commit_index))
+    def compare_balances(*answers: tuple[Replica, Balance]) -> Balance | None:
+        (_, older), (source, newer) = sorted(
+            answers, key=lambda item: (item[1].sequence, item[1].commit_index)
+        )
         advanced: Balance | None = older
         if older.sequence < newer.sequence:
+            if older.commit_index < newer.commit_index and older.debit_cap_minor == newer.debit_cap_minor:
+                if _confirm_earlier_state(connections, account, currency, source, newer, deadline):
+                    return newer
             advanced = _advance_balance(connections, account, currency, older, newer.sequence, deadline)
         return advanced if advanced and replace(advanced, commit_index=newer.commit_index) == newer else None
 
     def confirm_balance(replica: Replica, balance: Balance) -> Balance | None:
         balances.pop(replica, None)
-        for other in reversed(balances.values()):
-            if confirmed := compare_balances(other, balance):
+        for other in reversed(balances.items()):
+            if confirmed := compare_balances(other, (replica, balance)):
                 return confirmed
         if all(other.sequence == balance.sequence for other in balances.values()):
             balances[replica] = balance

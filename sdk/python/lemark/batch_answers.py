@@ -18,6 +18,7 @@ from .reader import MAX_QUERY_COUNT, read_references
 from .receipt import Receipt
 from .stream_order import StreamOrder
 from .submission import Submission
+from .submission_queue import SubmissionQueue
 from .transfer import decode_transfer, is_uuid, normalize_reference
 from .transfer_batch import TransferBatch
 from .v1 import ledger_pb2
@@ -64,11 +65,17 @@ class BatchAnswers:
     """Thread-safe, for distinct batches."""
 
     def __init__(
-        self, connections: Connections, member: str, order: StreamOrder, resolver: OriginalResolver
+        self,
+        connections: Connections,
+        member: str,
+        order: StreamOrder,
+        queue: SubmissionQueue,
+        resolver: OriginalResolver,
     ) -> None:
         self._connections = connections
         self._member = member
         self._order = order
+        self._queue = queue
         self._resolver = resolver
 
     def deliver_receipts(
@@ -78,6 +85,7 @@ class BatchAnswers:
         for skipped in response.skipped_transfers:
             if skipped.reason in _SKIP_REASONS:
                 skips[skipped.offset] = SkipReason(skipped.reason)
+        executed_submissions, final_receipts = [], []
         for run in response.receipts:
             if run.HasField("compact_leaves"):
                 _restore_leaves(batch, run)
@@ -98,6 +106,10 @@ class BatchAnswers:
                     submission.set_result(
                         Answer(_COMMITTED, receipt, None, batch.attempts.resolve_replay(receipt))
                     )
+                    if is_equal:
+                        executed_submissions.append(submission)
+                        final_receipts.append(receipt)
+        self._queue.answer_repetitions(executed_submissions, final_receipts)
         self._resolve_originals(
             batch, [item for item in batch.submissions if item.opening_event and not item.is_answered]
         )

@@ -185,17 +185,17 @@ class Client:
         Blocks only while the queue is full, for up to the timeout. If a transfer fails that may not have
         executed, so do this thread's unanswered ones, which it may fund.
         """
-        if transfer.created_at is None:
+        if (created_at := transfer.created_at) is None:
             raise InvalidArgumentError("submit_transfer_async requires created_at")
         self._check_process()
-        transfers, future = [_normalize_transfer(transfer)], AnswerFuture()
-        submitter = self._select_submitter(transfers)
+        transfer = _normalize_transfer(transfer)
+        submitter = self._select_submitter([transfer])
         sequences = self._thread_state.__dict__.setdefault("sequences", {})
         if (sequence := sequences.get(submitter)) is None or sequence.failure:
             sequence = sequences[submitter] = TransferSequence()
-        self._start_transfers(
-            submitter, transfers, AnswerFuture.set_outcome, [future], sequence, transfer.created_at
-        )
+        future = AnswerFuture()
+        submission = self._create_submission(AnswerFuture.set_outcome, sequence, created_at, future, transfer)
+        submitter.add_submissions([submission])
         return future
 
     def submit_transfers(self, transfers: Iterable[Transfer]) -> list[Answer]:
@@ -448,14 +448,15 @@ class Client:
         Once the client has sent a funding, those that become valid within the timeout keep their position,
         since a debit that overtakes its funding is rejected for good.
         """
-        for account in {item.creditor_account for item in transfers}:
-            if account.partition("/")[0] in ("", self.name):
-                self._has_sent_funding = True
         now = datetime.now(timezone.utc)
-        limit = now + _MAX_CLOCK_SKEW
-        if not any(item.created_at and item.created_at > limit for item in transfers):
+        created_at = limit = now + _MAX_CLOCK_SKEW
+        for transfer in transfers:
+            if transfer.creditor_account.partition("/")[0] in ("", self.name):
+                self._has_sent_funding = True
+            if transfer.created_at and transfer.created_at > created_at:
+                created_at = transfer.created_at
+        if created_at is limit:
             return self._submitter
-        created_at = max(item.created_at for item in transfers if item.created_at)
         becomes_valid = created_at <= now + self._postdated_interval
         if becomes_valid and self._has_sent_funding:
             return self._submitter

@@ -6,7 +6,7 @@ import random
 import sys
 import threading
 import time
-from collections.abc import Callable, Collection, Iterator
+from collections.abc import Callable, Collection, Iterator, Sequence
 from contextlib import suppress
 from pathlib import Path
 from queue import SimpleQueue
@@ -441,14 +441,21 @@ class Connections:
             answer_count += replica.is_voter and (call.code() == grpc.StatusCode.OK or _is_denial(call))
         return 2 * answer_count > sum(replica.is_voter for replica in self.verifier.configuration.replicas)
 
-    def verify_range(self, source: Replica, message: ledger_pb2.ReceiptRange) -> list[Receipt]:
-        """Verifies the receipts that the replica `source` returned."""
+    def verify_range(
+        self, source: Replica, message: ledger_pb2.ReceiptRange, verified_receipts: Sequence[Receipt] = ()
+    ) -> list[Receipt]:
+        """Verifies the receipts that the replica `source` returned.
+
+        Returns `verified_receipts`, which start at the same index, if they have the same leaves.
+        """
         cursor_codec = self.verifier.cursor_codec
         certificate = self._verify_certificate(source, message.certificate)
         self._exchange_fork_reports()
         self.fork_detector.require_no_fork()
         checkpoint = certificate.checkpoint
         leaves, proof = list(message.leaves), message.range_proof
+        if verified_receipts and leaves == [receipt.leaf_bytes for receipt in verified_receipts]:
+            return list(verified_receipts)
         tree = RangeTree(
             hash_leaves(leaves),
             message.first_index,

@@ -36,7 +36,10 @@ class CursorCodec:
         return CursorCodec((*self.epochs, _Epoch(certified_index + 1, offset)), self.is_drill or is_drill)
 
     def encode_index(self, index: int) -> int:
-        return index + next(epoch.offset for epoch in reversed(self.epochs) if epoch.first_index <= index)
+        for epoch in reversed(self.epochs):
+            if epoch.first_index <= index:
+                break
+        return index + epoch.offset
 
     def decode_cursor(self, cursor: int) -> int:
         for epoch, next_epoch in zip(self.epochs, (*self.epochs[1:], None)):

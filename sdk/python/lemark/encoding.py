@@ -49,6 +49,13 @@ def to_microseconds(time: datetime) -> int:
     return (time - _EPOCH) // _MICROSECOND
 
 
+def decode_time(microseconds: int) -> datetime:
+    try:
+        return _EPOCH + microseconds * _MICROSECOND
+    except OverflowError:
+        raise InvalidArgumentError(f"time {microseconds} is after the year 9999") from None
+
+
 class ByteReader:
     """Decodes untrusted bytes. Every method raises InvalidArgumentError on malformed input."""
 
@@ -79,11 +86,7 @@ class ByteReader:
         return self.read_raw(self.read_integer(4))
 
     def read_time(self) -> datetime:
-        microseconds = self.read_integer(8)
-        try:
-            return _EPOCH + microseconds * _MICROSECOND
-        except OverflowError:
-            raise InvalidArgumentError(f"time {microseconds} is after the year 9999") from None
+        return decode_time(self.read_integer(8))
 
     def read_list(self, read_element: Callable[["ByteReader"], Element]) -> tuple[Element, ...]:
         return tuple(read_element(self) for _ in range(self.read_integer(4)))

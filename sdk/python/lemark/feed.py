@@ -15,6 +15,9 @@ from .v1 import ledger_pb2
 
 ALL_MEMBERS = "*"  # As the member of an auditor's feed.
 _FULL_PAGE_BYTES = 512 << 10  # Approximately.
+# Reading a member of an enumeration is slow.
+_EVENT = EntryKind.EVENT
+_TRANSFER = Operation.TRANSFER
 
 
 @dataclass(frozen=True)
@@ -70,11 +73,10 @@ class _PageConfirmation:
         return replace(confirmed, is_at_end=is_at_end) if is_as_long or len(pages) > 2 else None
 
 
-def _is_in_feed(request: ledger_pb2.WatchRequest, receipt: Receipt) -> bool:
-    transfer = receipt.leaf.body
-    is_own = isinstance(transfer, ExecutedTransfer) and request.member in (transfer.member, ALL_MEMBERS)
-    is_selected = request.include_events or receipt.leaf.kind != EntryKind.EVENT
-    return (is_own and is_selected) or is_incoming_payment(request.member, receipt)
+def _is_in_feed(member: str, include_events: bool, receipt: Receipt) -> bool:
+    leaf = receipt.leaf
+    is_own = isinstance(leaf.body, ExecutedTransfer) and member in (leaf.body.member, ALL_MEMBERS)
+    return (is_own and (include_events or leaf.kind != _EVENT)) or is_incoming_payment(member, receipt)
 
 
 def verify_page(
@@ -84,16 +86,23 @@ def verify_page(
     cursor_index: int,
     response: ledger_pb2.WatchResponse,
     codec: CursorCodec,
+    verified_ranges: dict[int, list[Receipt]] | None = None,
 ) -> TransferPage:
-    """Checks the receipts and payloads, and that the entries belong to the feed and follow `cursor_index`."""
-    receipts = [
-        receipt for message in response.receipts for receipt in connections.verify_range(replica, message)
-    ]
+    """Checks the receipts and payloads, and that the entries belong to the feed and follow `cursor_index`.
+
+    `verified_ranges` has the receipts of earlier pages with this `codec`, by first index, and gets these.
+    """
+    ranges = {} if verified_ranges is None else verified_ranges
+    receipts: list[Receipt] = []
+    for message in response.receipts:
+        first_index = message.first_index
+        ranges[first_index] = connections.verify_range(replica, message, ranges.get(first_index, ()))
+        receipts += ranges[first_index]
     if request.start_at_end and receipts:
         raise VerificationError("a page that starts at the end of the feed has entries")
-    previous_index = cursor_index
+    previous_index, member, include_events = cursor_index, request.member, request.include_events
     for receipt in receipts:
-        if receipt.index <= previous_index or not _is_in_feed(request, receipt):
+        if receipt.index <= previous_index or not _is_in_feed(member, include_events, receipt):
             raise VerificationError(f"entry {receipt.index} is out of order, or is not in the feed")
         previous_index = receipt.index
     for receipt, payload in zip(receipts, response.payloads):
@@ -122,6 +131,7 @@ def read_page(
     request.is_cursor_checked = True
     codec = connections.verifier.cursor_codec
     confirmation = _PageConfirmation(not request.start_at_end)
+    verified_ranges: dict[CursorCodec, dict[int, list[Receipt]]] = {}
 
     def read_replica(replica: Replica, timeout: float) -> TransferPage | InvalidArgumentError:
         nonlocal codec
@@ -137,7 +147,8 @@ def read_page(
         response = connections.call_replica(
             replica, "Watch", request, ledger_pb2.WatchResponse, timeout, _FULL_PAGE_BYTES
         )
-        page = verify_page(connections, replica, request, request.cursor, response, codec)
+        ranges = verified_ranges.setdefault(codec, {})
+        page = verify_page(connections, replica, request, request.cursor, response, codec, ranges)
         if response.commit_index < request.min_commit_index:
             raise UnavailableError(
                 f"commit_index {response.commit_index} is below {request.min_commit_index}"
@@ -167,7 +178,7 @@ class SequenceChecker:
 
     def check_entry(self, receipt: Receipt) -> None:
         transfer = receipt.transfer
-        if not receipt.is_settled or transfer.operation != Operation.TRANSFER:
+        if not receipt.is_settled or transfer.operation != _TRANSFER:
             return
         for account, sequence in (
             (transfer.debtor_account, transfer.debtor_sequence),

@@ -1,15 +1,15 @@
 """The entries of the ledger."""
 
+import struct
 from dataclasses import dataclass
 from datetime import datetime
 from enum import IntEnum
-from typing import Any, NamedTuple, TypeVar
+from itertools import product
+from typing import NamedTuple
 
-from .encoding import DIGEST_SIZE, ByteReader, encode_string
+from .encoding import DIGEST_SIZE, ByteReader, decode_time, encode_string
 from .errors import InvalidArgumentError
 from .transfer import Operation
-
-Enumeration = TypeVar("Enumeration", bound=IntEnum)
 
 LEAF_TAG = encode_string("lemark/leaf/v1")
 KIND_OFFSET = len(LEAF_TAG)
@@ -92,67 +92,95 @@ class Leaf:
     body: ExecutedTransfer | bytes
 
 
-def _read_enumerator(reader: ByteReader, enumeration: type[Enumeration]) -> Enumeration:
-    value = reader.read_integer(1)
-    try:
-        return enumeration(value)
-    except ValueError:
-        raise InvalidArgumentError(f"the leaf has the unknown {enumeration.__name__} {value}") from None
-
-
-def _read_result(reader: ByteReader, operation: Operation) -> dict[str, Any]:
-    """Omits the leaf's salt, which occupies the field that the entry does not use."""
-    outcome = _read_enumerator(reader, Outcome)
-    uses_detail = outcome == Outcome.DUPLICATE or operation.has_detail
-    return {
-        "outcome": outcome,
-        "debtor_sequence": reader.read_integer(8),
-        "creditor_sequence": reader.read_integer(8),
-        "detail": reader.read_integer(8, signed=True),
-    } | {"creditor_sequence" if uses_detail else "detail": 0}
-
-
-def _read_transfer(reader: ByteReader) -> ExecutedTransfer:
-    member = reader.read_string()
-    operation = _read_enumerator(reader, Operation)
-    return ExecutedTransfer(
-        member=member,
-        operation=operation,
-        reference=reader.read_string(),
-        created_at=reader.read_time(),
-        debtor_account=reader.read_string(),
-        creditor_account=reader.read_string(),
-        amount_minor=reader.read_integer(8),
-        currency=reader.read_string(),
-        payload_digest=reader.read_raw(DIGEST_SIZE),
-        signature_commitment=reader.read_raw(DIGEST_SIZE),
-        **_read_result(reader, operation),
+# A feed parses every leaf, so these replace the slow calls and attributes of the enumerations.
+_KINDS = {int(kind): kind for kind in EntryKind}
+_OPERATIONS = {int(operation): operation for operation in Operation}
+_OUTCOMES = {int(outcome): outcome for outcome in Outcome}
+_TRANSFER_KINDS = frozenset((EntryKind.TRANSFER, EntryKind.EVENT))
+_DETAIL_RESULTS = frozenset(
+    (operation, outcome)
+    for operation, outcome in product(Operation, Outcome)
+    if outcome == Outcome.DUPLICATE or operation.has_detail
+)
+_VALID_KINDS = {
+    (operation, outcome): (
+        EntryKind.EVENT if outcome == Outcome.QUEUED or operation.is_command else EntryKind.TRANSFER
     )
+    for operation, outcome in product(Operation, Outcome)
+    if outcome != Outcome.QUEUED or operation == Operation.TRANSFER
+}
+_unpack_header = struct.Struct("<BQQQ").unpack_from
+_unpack_u64 = struct.Struct("<Q").unpack_from
+_unpack_result = struct.Struct(f"<{DIGEST_SIZE}s{DIGEST_SIZE}sBQQq").unpack
 
 
-def _check_entry_kind(kind: EntryKind, transfer: ExecutedTransfer) -> None:
-    operation, outcome = transfer.operation, transfer.outcome
-    is_queued = outcome == Outcome.QUEUED
-    if (kind == EntryKind.EVENT) != (is_queued or operation.is_command) or (
-        is_queued and operation != Operation.TRANSFER
-    ):
+def _parse_string(encoded: bytes, offset: int) -> tuple[str, int]:
+    """Also returns the offset of the next field, whose parser detects a truncated string."""
+    end_offset = offset + 1 + encoded[offset]
+    return encoded[offset + 1 : end_offset].decode("utf-8", "replace"), end_offset
+
+
+def _parse_transfer(encoded: bytes, kind: EntryKind) -> ExecutedTransfer:
+    """Raises IndexError or struct.error unless `encoded` has exactly the size of its fields."""
+    member, offset = _parse_string(encoded, BODY_OFFSET)
+    if (operation := _OPERATIONS.get(encoded[offset])) is None:
+        raise InvalidArgumentError(f"the leaf has the unknown Operation {encoded[offset]}")
+    reference, offset = _parse_string(encoded, offset + 1)
+    (created_at,) = _unpack_u64(encoded, offset)
+    debtor_account, offset = _parse_string(encoded, offset + 8)
+    creditor_account, offset = _parse_string(encoded, offset)
+    (amount_minor,) = _unpack_u64(encoded, offset)
+    currency, offset = _parse_string(encoded, offset + 8)
+    payload_digest, commitment, code, debtor_sequence, creditor_sequence, detail = _unpack_result(
+        encoded[offset:]
+    )
+    if (outcome := _OUTCOMES.get(code)) is None:
+        raise InvalidArgumentError(f"the leaf has the unknown Outcome {code}")
+    if _VALID_KINDS.get((operation, outcome)) is not kind:
         raise InvalidArgumentError(
             f"entry kind {kind.name} cannot have operation {operation.name} with outcome {outcome.name}"
         )
+    # The leaf's salt occupies the field that the entry does not use.
+    if (operation, outcome) in _DETAIL_RESULTS:
+        creditor_sequence = 0
+    else:
+        detail = 0
+    return ExecutedTransfer(
+        member,
+        operation,
+        reference,
+        decode_time(created_at),
+        debtor_account,
+        creditor_account,
+        amount_minor,
+        currency,
+        payload_digest,
+        commitment,
+        outcome,
+        debtor_sequence,
+        creditor_sequence,
+        detail,
+    )
+
+
+def _parse_opaque_body(encoded: bytes) -> bytes:
+    reader = ByteReader(encoded[BODY_OFFSET:])
+    body = reader.read_bytes()
+    reader.expect_end()
+    return body
 
 
 def parse_leaf(encoded: bytes) -> Leaf:
-    reader = ByteReader(encoded)
-    if (tag := reader.read_raw(len(LEAF_TAG))) != LEAF_TAG:
+    if (tag := encoded[:KIND_OFFSET]) != LEAF_TAG:
         raise InvalidArgumentError(f"the leaf tag is {tag!r}, expected {LEAF_TAG!r}")
-    kind = _read_enumerator(reader, EntryKind)
-    leaf = Leaf(
-        kind,
-        TransactionId(reader.read_integer(8), reader.read_integer(8)),
-        reader.read_time(),
-        _read_transfer(reader) if kind in (EntryKind.TRANSFER, EntryKind.EVENT) else reader.read_bytes(),
-    )
-    reader.expect_end()
-    if isinstance(leaf.body, ExecutedTransfer):
-        _check_entry_kind(kind, leaf.body)
-    return leaf
+    body: ExecutedTransfer | bytes
+    try:
+        code, term, index, ledger_time = _unpack_header(encoded, KIND_OFFSET)
+        if (kind := _KINDS.get(code)) is None:
+            raise InvalidArgumentError(f"the leaf has the unknown EntryKind {code}")
+        body = _parse_transfer(encoded, kind) if kind in _TRANSFER_KINDS else _parse_opaque_body(encoded)
+    except (IndexError, struct.error):
+        raise InvalidArgumentError(
+            f"the leaf of {len(encoded)} bytes is truncated, or has trailing bytes"
+        ) from None
+    return Leaf(kind, TransactionId(term, index), decode_time(ledger_time), body)

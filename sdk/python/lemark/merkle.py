@@ -6,6 +6,9 @@ from hashlib import sha256
 from .encoding import DIGEST_SIZE
 from .errors import VerificationError
 
+# From the leaves to the root: the index of a level's first known node, which is even, and the known nodes.
+_Levels = list[tuple[int, list[bytes]]]
+
 
 def hash_leaf(leaf: bytes) -> bytes:
     return sha256(b"\x00" + leaf).digest()
@@ -19,13 +22,19 @@ def hash_node(left: bytes, right: bytes) -> bytes:
     return sha256(b"\x01" + left + right).digest()
 
 
+def _hash_level(nodes: Sequence[bytes]) -> list[bytes]:
+    """An unpaired last node moves up a level unchanged."""
+    if len(nodes) == 2:  # Nearly every level of a short range.
+        return [sha256(b"\x01" + nodes[0] + nodes[1]).digest()]
+    parents = [sha256(b"\x01" + left + right).digest() for left, right in zip(nodes[0::2], nodes[1::2])]
+    return [*parents, nodes[-1]] if len(nodes) % 2 else parents
+
+
 def compute_root(leaf_hashes: Sequence[bytes]) -> bytes:
-    """Requires at least one hash. An unpaired last node moves up a level unchanged."""
-    nodes = list(leaf_hashes)
+    """Requires at least one hash."""
+    nodes = leaf_hashes
     while len(nodes) > 1:
-        unpaired = nodes[-1:] if len(nodes) % 2 else []
-        pairs = zip(nodes[0::2], nodes[1::2])
-        nodes = [sha256(b"\x01" + left + right).digest() for left, right in pairs] + unpaired
+        nodes = _hash_level(nodes)
     return nodes[0]
 
 
@@ -105,33 +114,35 @@ class RangeTree:
         self._leaf_hashes = leaf_hashes
         self._first_index = first_index
         self._tree_size = tree_size
-        self._unused_proof = list(reversed(proof))
-        self._nodes: dict[tuple[int, int], bytes] = {}
-        self.root = self._evaluate_subtree(0, tree_size)
-        if self._unused_proof:
-            raise VerificationError(f"the range proof has {len(self._unused_proof)} extra hashes")
+        self._proof = proof
+        self._levels: _Levels | None = None  # Most ranges never need an inclusion proof.
+        self.root = self._compute_levels()[-1][1][0]
 
     def build_inclusion_proof(self, index: int) -> list[bytes]:
+        """Requires an `index` within the range."""
+        levels = self._levels = self._levels or self._compute_levels()
         proof = []
-        begin, end = 0, self._tree_size
-        while end - begin > 1:
-            middle = _split_range(begin, end)
-            proof.append(self._evaluate_subtree(*((middle, end) if index < middle else (begin, middle))))
-            begin, end = (begin, middle) if index < middle else (middle, end)
-        return proof[::-1]
+        for height, (first_index, nodes) in enumerate(levels):
+            if (sibling_offset := (index >> height ^ 1) - first_index) < len(nodes):
+                proof.append(nodes[sibling_offset])
+        return proof
 
-    def _evaluate_subtree(self, begin: int, end: int) -> bytes:
-        if (node := self._nodes.get((begin, end))) is not None:
-            return node
-        first, last = self._first_index, self._first_index + len(self._leaf_hashes)
-        if end <= first or begin >= last:
-            if not self._unused_proof:
-                raise VerificationError("the range proof has too few hashes")
-            node = self._unused_proof.pop()
-        elif first <= begin and end <= last:
-            node = compute_root(self._leaf_hashes[begin - first : end - first])
-        else:
-            middle = _split_range(begin, end)
-            node = hash_node(self._evaluate_subtree(begin, middle), self._evaluate_subtree(middle, end))
-        self._nodes[begin, end] = node
-        return node
+    def _compute_levels(self) -> _Levels:
+        nodes, first_index, max_index = self._leaf_hashes, self._first_index, self._tree_size - 1
+        # The proof runs from left to right, so the lowest hash of each side is next to the range.
+        left_count = first_index.bit_count()
+        left_hashes, right_hashes = list(self._proof[:left_count]), list(self._proof[left_count:][::-1])
+        levels = []
+        try:
+            while max_index:
+                if first_index & 1:
+                    nodes, first_index = [left_hashes.pop(), *nodes], first_index - 1
+                if len(nodes) & 1 and first_index + len(nodes) <= max_index:
+                    nodes = [*nodes, right_hashes.pop()]
+                levels.append((first_index, nodes))
+                nodes, first_index, max_index = _hash_level(nodes), first_index >> 1, max_index >> 1
+        except IndexError:
+            raise VerificationError("the range proof has too few hashes") from None
+        if right_hashes:
+            raise VerificationError(f"the range proof has {len(right_hashes)} extra hashes")
+        return [*levels, (0, nodes)]

@@ -6,7 +6,7 @@ from datetime import datetime, timezone
 
 from .configuration import Replica
 from .connections import Connections
-from .encoding import DIGEST_SIZE, ByteReader, encode_integer, to_microseconds
+from .encoding import DIGEST_SIZE, decode_time, encode_integer, to_microseconds
 from .errors import InvalidArgumentError, UnavailableError, VerificationError
 from .leaf import BODY_OFFSET, OUTCOME_OFFSET
 from .queue_options import PaymentState, Priority, parse_option
@@ -48,16 +48,12 @@ class _Page:
     commit_index: int
 
 
-def _decode_time(microseconds: int) -> datetime:
-    return ByteReader(encode_integer(microseconds, 8)).read_time()
-
-
 def _decode_payment(message: ListOpenPaymentsResponse.Payment) -> OpenPayment:
     try:
         return OpenPayment(
             message.index,
             message.reference,
-            _decode_time(message.created_at),
+            decode_time(message.created_at),
             message.debtor_account,
             message.creditor_account,
             message.amount_minor,
@@ -65,7 +61,7 @@ def _decode_payment(message: ListOpenPaymentsResponse.Payment) -> OpenPayment:
             PaymentState(message.state),
             Priority(message.priority),
             message.position,
-            _decode_time(message.expires_at),
+            decode_time(message.expires_at),
             message.payload_digest,
         )
     except (ValueError, InvalidArgumentError) as error:

@@ -17,7 +17,7 @@ from .identity import UNCHECKED_CONDITION
 from .leaf import BODY_OFFSET, OUTCOME_OFFSET
 from .reader import MAX_QUERY_COUNT, read_reference, read_references
 from .receipt import Receipt
-from .submission import Submission, TransferSequence
+from .submission import ResultThread, Submission, TransferSequence
 from .transfer import Transfer, decode_transfer, encode_transfer, is_uuid
 
 # A replica interleaves the archive reads of a group, so a large one can get no answer within the timeout. A
@@ -115,7 +115,7 @@ class OriginalResolver:
             with self._changed:
                 if sequence not in self._lists:
                     self._lists[sequence] = deque()
-                    worker = threading.Thread(target=self._run_worker, name="lemark-lookup", args=[sequence])
+                    worker = ResultThread(target=self._run_worker, name="lemark-lookup", args=[sequence])
                     worker.daemon = True
                     worker.start()
                 self._lists[sequence].append((items, remaining_seconds))

@@ -9,6 +9,9 @@ from .errors import InvalidArgumentError
 from .leaf import KIND_OFFSET, OUTCOME_OFFSET, EntryKind, ExecutedTransfer, Leaf, Outcome, parse_leaf
 
 RECEIPT_HEADER = "c2sp.org/tlog-proof@v1"
+# Reading a member of an enumeration is slow.
+_TRANSFER = int(EntryKind.TRANSFER)
+_SETTLED = int(Outcome.SETTLED)
 
 
 class Receipt:
@@ -48,14 +51,15 @@ class Receipt:
 
     @property
     def transfer(self) -> ExecutedTransfer:
-        if not isinstance(self.leaf.body, ExecutedTransfer):
-            raise InvalidArgumentError(f"entry {self.index} is of kind {self.leaf.kind.name}, not a transfer")
-        return self.leaf.body
+        leaf = self._leaf or self.leaf
+        if not isinstance(leaf.body, ExecutedTransfer):
+            raise InvalidArgumentError(f"entry {self.index} is of kind {leaf.kind.name}, not a transfer")
+        return leaf.body
 
     @property
     def is_settled(self) -> bool:
         leaf = self.leaf_bytes
-        return leaf[KIND_OFFSET] == EntryKind.TRANSFER and leaf[OUTCOME_OFFSET] == Outcome.SETTLED
+        return leaf[KIND_OFFSET] == _TRANSFER and leaf[OUTCOME_OFFSET] == _SETTLED
 
     @property
     def is_opening_event(self) -> bool:

@@ -2,7 +2,7 @@
 
 import threading
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from datetime import datetime
 from typing import Any
 
@@ -14,6 +14,10 @@ from .receipt import Receipt
 # Called once per submission, with its `key`, on a thread of the submitter. One callback serves many
 # submissions, because a closure for each would add to the garbage collector's work.
 ResultCallback = Callable[[Any, Answer | Exception], object]
+
+
+class ResultThread(threading.Thread):
+    """Delivers results. It never waits for space in a queue, since a callback that submits could deadlock."""
 
 
 class TransferSequence:
@@ -45,6 +49,9 @@ class Submission:
     skipped_attempts: tuple[BatchAttempts, ...] = ()  # Those of the same call in earlier batches.
     opening_event: Receipt | None = None  # A replayed one, whose payment may have ended.
     is_answered: bool = False
+    # SubmissionQueue owns these two. It links the queued submissions that have equal `fields`.
+    is_queued: bool = field(default=False, init=False)
+    earlier_repetition: "Submission | None" = field(default=None, init=False)
 
     def claim_result(self) -> bool:
         """Returns True only once, to the caller that is to deliver the result."""

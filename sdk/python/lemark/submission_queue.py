@@ -7,11 +7,17 @@ from collections import deque
 from collections.abc import Callable, Iterable
 from itertools import chain
 
+from .answers import Answer, Status
 from .errors import UnavailableError
-from .submission import Submission
+from .leaf import OUTCOME_OFFSET, Outcome
+from .receipt import Receipt
+from .submission import ResultThread, Submission
 from .transfer import MAX_BATCH_BYTES, MAX_BATCH_TRANSFER_COUNT
 
 _MAX_QUEUE_BYTES = 16 << 20
+# Twice the batches in flight. A longer queue sends no faster, but the garbage collector traverses it, and its
+# delay fires the callers' own timers (journal/python-backlog.md).
+_MAX_QUEUE_COUNT = 8192
 _BATCH_OVERHEAD_BYTES = 256
 _DEADLINE_CHECK_SECONDS = 0.25
 
@@ -26,12 +32,14 @@ class SubmissionQueue:
         self._is_closed = is_closed
         self._create_timeout_error = create_timeout_error
         self._submissions: deque[Submission] = deque()
+        self._latest_submissions: dict[bytes, Submission] = {}  # The queued ones, by their `fields`.
         self._byte_count = 0
         self._taken_batches: dict[int, list[Submission]] = {}  # By their id().
         self._min_deadline = math.inf  # No unanswered submission has an earlier one.
         self._lock = threading.Lock()
+        self._is_locked = self._lock.locked
         self._changed = threading.Condition(self._lock)
-        threading.Thread(target=self._run_timer, name="lemark-deadlines", daemon=True).start()
+        ResultThread(target=self._run_timer, name="lemark-deadlines", daemon=True).start()
 
     def has_full_batch(self) -> bool:
         return len(self._submissions) >= MAX_BATCH_TRANSFER_COUNT
@@ -41,16 +49,19 @@ class SubmissionQueue:
         if not submissions:
             return
         start_time, sequence = time.monotonic(), submissions[0].sequence
-
-        def get_deadline() -> float:
-            return max(start_time, sequence.progress_time) + self._timeout
-
+        # A blocked thread would get the lock without the GIL, and block the thread that has the GIL at its
+        # next call. That lock convoy costs a thread switch per call, for as long as the callers are busy.
+        while self._is_locked():
+            time.sleep(0)
         with self._lock:
-            while self._byte_count >= _MAX_QUEUE_BYTES:
-                if (remaining_seconds := get_deadline() - time.monotonic()) <= 0:
+            while True:
+                deadline = max(start_time, sequence.progress_time) + self._timeout
+                has_space = self._byte_count < _MAX_QUEUE_BYTES and len(self._submissions) < _MAX_QUEUE_COUNT
+                if has_space or isinstance(threading.current_thread(), ResultThread):
+                    break
+                if (remaining_seconds := deadline - time.monotonic()) <= 0:
                     raise self._create_timeout_error()
                 self._changed.wait(remaining_seconds)
-            deadline = get_deadline()
             if self._is_closed.is_set():
                 raise UnavailableError("the client is closed")
             if not self._submissions:
@@ -58,6 +69,9 @@ class SubmissionQueue:
             for submission in submissions:
                 submission.deadline = submission.deadline or deadline
                 self._submissions.append(submission)
+                submission.is_queued = True
+                submission.earlier_repetition = self._latest_submissions.get(submission.fields)
+                self._latest_submissions[submission.fields] = submission
                 self._byte_count += len(submission.record)
                 if submission.deadline < self._min_deadline:
                     self._min_deadline = submission.deadline
@@ -68,23 +82,52 @@ class SubmissionQueue:
 
     def take_batch(self) -> list[Submission]:
         """The batch is empty once the client is closed. Pass it to release_batch when it has ended."""
-        batch: list[Submission] = []
-        record_bytes = condition_bytes = 0
         with self._lock:
-            queue = self._submissions
-            self._changed.wait_for(lambda: queue or self._is_closed.is_set())
-            for _ in range(min(len(queue), MAX_BATCH_TRANSFER_COUNT)):
-                condition_bytes += len(queue[0].condition)
-                batch_bytes = record_bytes + len(queue[0].record) + condition_bytes
-                if batch_bytes > MAX_BATCH_BYTES - _BATCH_OVERHEAD_BYTES:
-                    break
-                record_bytes += len(queue[0].record)
-                batch.append(queue.popleft())
-            self._byte_count -= record_bytes
+            while not (batch := self._pop_unanswered_submissions()) and not self._is_closed.is_set():
+                self._changed.wait()
             self._extend_deadlines(batch)
             self._taken_batches[id(batch)] = batch
-            self._changed.notify_all()
         return batch
+
+    def _pop_unanswered_submissions(self) -> list[Submission]:
+        """Returns as many as fit in a batch, and drops the answered ones among them."""
+        queue, latest_submissions = self._submissions, self._latest_submissions
+        batch: list[Submission] = []
+        batch_bytes = _BATCH_OVERHEAD_BYTES
+        if queue:
+            self._changed.notify_all()
+        while queue and len(batch) < MAX_BATCH_TRANSFER_COUNT:
+            if not (submission := queue[0]).is_answered:
+                batch_bytes += len(submission.record) + len(submission.condition)
+                if batch_bytes > MAX_BATCH_BYTES:
+                    break
+                batch.append(submission)
+            queue.popleft()
+            self._byte_count -= len(submission.record)
+            submission.is_queued, submission.earlier_repetition = False, None
+            if latest_submissions.get(submission.fields) is submission:
+                del latest_submissions[submission.fields]
+        return batch
+
+    def answer_repetitions(self, submissions: list[Submission], receipts: list[Receipt]) -> None:
+        """Answers the queued submissions that repeat one with a receipt, so that they are never sent.
+
+        Each receipt is a final entry with its submission's `fields`. A repetition keeps its own position and
+        deadline until then, so it is sent in order if the earlier call fails. One that has left the queue may
+        have created the entry itself, so only its own batch can decide is_replay.
+        """
+        repetitions = []
+        with self._lock:
+            for submission, receipt in zip(submissions, receipts, strict=True):
+                repetition = self._latest_submissions.pop(submission.fields, None)
+                while repetition is not None and repetition.is_queued:
+                    if repetition.condition == submission.condition:
+                        repetitions.append((repetition, receipt))
+                    repetition = repetition.earlier_repetition
+        for repetition, receipt in repetitions:
+            # Each transfer that reuses a reference gets an entry of its own.
+            if receipt.leaf_bytes[OUTCOME_OFFSET] != Outcome.DUPLICATE:
+                repetition.set_result(Answer(Status.COMMITTED, receipt, is_replay=True))
 
     def release_batch(self, batch: list[Submission]) -> None:
         with self._lock:

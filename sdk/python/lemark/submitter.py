@@ -22,6 +22,7 @@ from .keys import Signer
 from .originals import OriginalResolver
 from .reader import has_one_voter, read_is_expired, read_with_retries
 from .stream_order import Stage, StreamOrder
+from .submission import ResultThread
 from .submission_queue import SubmissionQueue
 from .submit_stream import Exchange, SubmitStream
 from .transfer import FORMAT_VERSION_4, SALTED_FORMAT_VERSION, StreamCondition, sign_batch
@@ -36,7 +37,7 @@ _BYPASS_SECONDS = 10.0
 # Bounds the effect of one replica's retry_delay_ms.
 _MAX_RETRY_DELAY_SECONDS = 1.0
 _SUCCESSOR_PROBE_INTERVAL_SECONDS = 0.5
-_MAX_AGE_MS = (1 << 32) - 1
+_MAX_MILLISECONDS = (1 << 32) - 1
 _PERMANENT_ERRORS: dict[int, type[LemarkError]] = {
     ledger_pb2.SubmitError.INVALID_ARGUMENT: InvalidArgumentError,
     ledger_pb2.SubmitError.BAD_SIGNATURE: PermissionDeniedError,
@@ -66,9 +67,9 @@ class Submitter:
         self._order = StreamOrder()
         self._last_failure = ""  # A batch that times out unsent reports that of the batch before it.
         self._resolver = OriginalResolver(connections, member, self.add_submissions)
-        self._answers = BatchAnswers(connections, member, self._order, self._resolver)
+        self._answers = BatchAnswers(connections, member, self._order, self._queue, self._resolver)
         self._workers = [
-            threading.Thread(target=self._run_worker, name="lemark-submitter", daemon=True)
+            ResultThread(target=self._run_worker, name="lemark-submitter", daemon=True)
             for _ in range(_MAX_IN_FLIGHT_BATCH_COUNT)
         ]
         for worker in self._workers:
@@ -264,8 +265,9 @@ class Submitter:
         timeout += self._connections.tracker.estimate_transfer_seconds(len(request.batch))
         now = time.monotonic()
         timeout = min(timeout, max(batch.deadline - now, 0))
-        request.age_ms = min(int(1000 * (now - batch.start_time)), _MAX_AGE_MS)
-        request.timeout_ms = int(1000 * timeout) + 1
+        request.age_ms = min(int(1000 * (now - batch.start_time)), _MAX_MILLISECONDS)
+        # A refusal at the attempt's timeout would keep that from growing. Cancelling the stream abandons it.
+        request.timeout_ms = min(int(1000 * max(batch.deadline - now, 0)) + 1, _MAX_MILLISECONDS)
         return timeout
 
     def _read_responses(
