@@ -12,13 +12,13 @@ class CopyDelay {
  public:
   static constexpr Duration max_delay = std::chrono::milliseconds(300);
 
-  // Whether the batch, whose first transfer is from `submission_time`, waits. With `is_origin_silent`, no
+  // Whether the batch, whose first transfer is from `submission_time`, waits. With `is_copy_useless`, no
   // answer would come sooner, so the time since the last call does not count.
-  bool should_wait(TimePoint submission_time, bool is_origin_silent, TimePoint now) {
+  bool should_wait(TimePoint submission_time, bool is_copy_useless, TimePoint now) {
     if (submission_time <= release_time_) return false;
     if (submission_time > wait_time_) {
       total_delay_ = {};
-    } else if (is_waiting_ && !is_origin_silent) {
+    } else if (is_waiting_ && !is_copy_useless) {
       total_delay_ += now - wait_time_;
     }
     wait_time_ = now;
@@ -30,7 +30,6 @@ class CopyDelay {
   void finish_wait(TimePoint now) {
     if (std::exchange(is_waiting_, false)) total_delay_ += now - std::exchange(wait_time_, now);
   }
-  bool is_waiting() const { return is_waiting_; }
 
  private:
   bool is_waiting_ = false;

@@ -5,6 +5,7 @@
 #include <mutex>
 #include <unordered_map>
 
+#include "client/backoff.h"
 #include "client/types.h"
 
 namespace lemark {
@@ -17,6 +18,17 @@ class OpenTransfers {
   struct Entry;
 
  public:
+  // What the copies of a transfer store once for all of them.
+  struct Content {
+    TransferRequest request;
+    TransferCondition condition;  // The one to send.
+  };
+  // The IDs of the calls whose transfers have got a receipt.
+  struct ReceiptEvents {
+    std::mutex mutex;
+    std::vector<uint64_t> call_ids;
+  };
+
   // One call's reference to a transfer, which stays in the table while it has any. It may be empty.
   class Handle {
    public:
@@ -29,10 +41,23 @@ class OpenTransfers {
     ~Handle() { release_entry(nullptr); }
 
     explicit operator bool() const { return entry_ != nullptr; }
-    // The call has a signed request from now until release_entry.
-    void record_request();
+    // The call from `submission_time` has a signed request from now until release_entry.
+    void record_request(TimePoint submission_time = {}, TimePoint now = {});
     // Whether another call has a request, and no call has had a receipt.
     bool is_in_flight() const;
+    // Requires is_in_flight. The time at which a call from `submission_time` follows that request by as much
+    // as it has followed that request's call. So time in a queue does not count for a resubmission timer.
+    TimePoint get_resend_time(TimePoint submission_time) const;
+    // The client that has added the transfer first.
+    const void* get_owner() const { return entry_->owner; }
+    // Null before set_content. It is valid until release_entry.
+    const Content* find_content() const { return entry_->content_view; }
+    // Has no effect if the transfer has content.
+    void set_content(Content content);
+    // Requires content. Returns find_receipt, if the ledger would answer `member`'s content with it.
+    const Receipt* find_content_receipt(std::string_view member) const;
+    // Adds `call_id` to `events` once the transfer has a receipt, which may be now.
+    void subscribe_to_receipt(std::shared_ptr<ReceiptEvents> events, uint64_t call_id);
     // The final receipt that another call has had, or null. It is valid until release_entry.
     const Receipt* find_receipt() const;
     // Empties the handle, and leaves `receipt` to the other calls unless it is null.
@@ -64,16 +89,26 @@ class OpenTransfers {
   void enable_sharing() { is_enabled_.store(true, std::memory_order_relaxed); }
   bool is_enabled() const { return is_enabled_.load(std::memory_order_relaxed); }
 
-  Handle add_transfer(uint64_t key) { return acquire_entry(key, /*may_create=*/true); }
+  Handle add_transfer(uint64_t key, const void* owner = nullptr);
   // Returns an empty handle unless the transfer has another.
-  Handle find_transfer(uint64_t key) { return acquire_entry(key, /*may_create=*/false); }
+  Handle find_transfer(uint64_t key);
 
  private:
+  enum class ReceiptMatch : uint8_t { unknown, same, different };
   struct Entry {
-    size_t handle_count = 0;  // Guarded by the shard's mutex.
+    const void* owner = nullptr;
+    // The shard's mutex guards these three.
+    size_t handle_count = 0;
+    std::unique_ptr<const Content> content;
+    std::vector<std::pair<std::shared_ptr<ReceiptEvents>, uint64_t>> subscribers;
+    std::atomic<const Content*> content_view = nullptr;
+    // Of the latest request.
+    std::atomic<TimePoint> submission_time;
+    std::atomic<TimePoint> send_time;
     std::atomic<uint32_t> request_count = 0;
     std::atomic<bool> has_receipt = false;
-    std::optional<Receipt> receipt;  // Constant once has_receipt is set.
+    std::atomic<ReceiptMatch> receipt_match = ReceiptMatch::unknown;  // With `content`.
+    std::optional<Receipt> receipt;                                   // Constant once has_receipt is set.
   };
   struct alignas(64) Shard {
     std::mutex mutex;
@@ -81,7 +116,6 @@ class OpenTransfers {
   };
 
   Shard& get_shard(uint64_t key) { return shards_[key % shards_.size()]; }
-  Handle acquire_entry(uint64_t key, bool may_create);
 
   std::atomic<bool> is_enabled_ = false;
   std::array<Shard, 16> shards_;

@@ -23,6 +23,15 @@ bool has_same_content(const auto& transfer, const TransferFields& original) {
   return moves_same_money(transfer, original) && has_same_payload(transfer, original);
 }
 
+// Whether the ledger would answer `transfer` of `member` with `receipt`.
+inline bool is_replay_receipt(const Receipt& receipt, std::string_view member, const Transfer& transfer) {
+  const TransferBody original = receipt.get_transfer();
+  const TransferFields& fields = original.fields;
+  return original.result.outcome != Outcome::duplicate && fields.member == member &&
+         fields.reference == transfer.reference && fields.created_at == transfer.created_at &&
+         has_same_content(transfer, fields);
+}
+
 inline Error create_other_content_error(const Receipt& original) {
   return {
       ErrorCode::invalid_argument,

@@ -28,6 +28,17 @@ TransferAnswer create_replay_answer(TransferAnswer original) {
   return original;
 }
 
+bool is_resolved_by_caller(const TransferCondition& condition) {
+  return condition.is_checked || condition.identity;
+}
+
+TransferCondition create_condition(const TransferRequest& transfer, bool has_created_at) {
+  TransferCondition condition = transfer.condition;
+  condition.is_checked =
+      is_resolved_by_caller(condition) || !has_created_at || condition.options || is_uuid(transfer.reference);
+  return condition;
+}
+
 // Returns the callback for the rest of a call whose attempts so far have ended with `skipped`.
 Callback<TransferAnswer> continue_call(const TransferAnswer& skipped, Callback<TransferAnswer> callback) {
   return [attempts = skipped.attempts, callback = std::move(callback)](Result<TransferAnswer> result) {
@@ -51,15 +62,22 @@ ReferenceResolver::ReferenceResolver(Connections& connections, Reader& reader, S
                 send_transfer(transfer, {std::move(callback), deadline, std::move(relations)});
               }),
       reference_merger_(connections, /*has_created_at=*/false,
-                        std::bind_front(&ReferenceResolver::send_with_current_time, this)) {}
+                        std::bind_front(&ReferenceResolver::send_with_current_time, this)) {
+  submitter.set_callback_wrapper(
+      [this](const TransferRequest& transfer, Callback<TransferAnswer> callback, TimePoint deadline) {
+        return create_resolving_callback(transfer, {std::move(callback), deadline});
+      });
+}
 
 void ReferenceResolver::submit_transfer(const TransferRequest& transfer, Callback<TransferAnswer> callback,
                                         ChainLink link) {
-  if (is_normalized_reference(transfer.reference))
-    return merger_.submit_transfer(transfer, std::move(callback), std::move(link));
-  TransferRequest normalized = transfer;
-  normalized.reference = normalize_reference(transfer.reference);
-  merger_.submit_transfer(normalized, std::move(callback), std::move(link));
+  std::optional<TransferRequest> normalized;
+  if (!is_normalized_reference(transfer.reference))
+    normalized.emplace(transfer).reference = normalize_reference(transfer.reference);
+  const TransferRequest& request = normalized ? *normalized : transfer;
+  if (!link && submitter_.try_submit_copy(request, create_condition(request, /*has_created_at=*/true), callback))
+    return;
+  merger_.submit_transfer(request, std::move(callback), std::move(link));
 }
 
 void ReferenceResolver::submit_by_reference(TransferRequest transfer, Callback<TransferAnswer> callback,
@@ -85,22 +103,20 @@ void ReferenceResolver::send_with_current_time(TransferRequest transfer, Callbac
 }
 
 void ReferenceResolver::send_transfer(const TransferRequest& transfer, Call call) {
-  TransferCondition condition = transfer.condition;
-  const bool is_resolved_by_caller = condition.is_checked || condition.identity;
-  condition.is_checked =
-      is_resolved_by_caller || !call.has_created_at || condition.options || is_uuid(transfer.reference);
+  const TransferCondition condition = create_condition(transfer, call.has_created_at);
   const TimePoint deadline = call.deadline;
-  if (is_resolved_by_caller)
-    return submitter_.submit_transfer(transfer.get_view(), condition, std::move(call.callback), deadline,
-                                      std::move(call.relations));
   CallRelations relations = call.relations;
-  auto handle_result = [this, call = std::move(call)](Result<TransferAnswer> result) mutable {
+  submitter_.submit_transfer(transfer.get_view(), condition, create_resolving_callback(transfer, std::move(call)),
+                             deadline, std::move(relations));
+}
+
+Callback<TransferAnswer> ReferenceResolver::create_resolving_callback(const TransferRequest& transfer, Call call) {
+  if (is_resolved_by_caller(transfer.condition)) return std::move(call.callback);
+  return [this, call = std::move(call)](Result<TransferAnswer> result) mutable {
     const auto* answer = std::get_if<TransferAnswer>(&result);
     if (answer == nullptr || !answer->skip_reason) return call.callback(std::move(result));
     find_original(*answer, std::move(call));
   };
-  submitter_.submit_transfer(transfer.get_view(), condition, std::move(handle_result), deadline,
-                             std::move(relations));
 }
 
 void ReferenceResolver::find_original(const TransferAnswer& skipped, Call call) {

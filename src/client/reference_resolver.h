@@ -29,6 +29,8 @@ class ReferenceResolver {
   void send_with_current_time(TransferRequest transfer, Callback<TransferAnswer> callback, TimePoint deadline,
                               CallRelations relations);
   void send_transfer(const TransferRequest& transfer, Call call);
+  // Returns a callback that resolves a skip of `transfer` before it answers `call`.
+  Callback<TransferAnswer> create_resolving_callback(const TransferRequest& transfer, Call call);
   void find_original(const TransferAnswer& skipped, Call call);
   // `status` has the receipt of the original.
   void answer_with_original(TransferRequest transfer, const TransferAnswer& status, Call call);

@@ -26,7 +26,7 @@ double divide_durations(Duration dividend, Duration divisor) {
 }  // namespace
 
 bool SendWindow::has_capacity(size_t open_batch_count, TimePoint now) const {
-  return !is_enabled_ || now >= limit_expiry_time_ ||
+  return !is_congested(now) ||
          static_cast<double>(std::max(open_batch_count, requests_.size()) + 1) <= max_batch_count_;
 }
 

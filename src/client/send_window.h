@@ -29,6 +29,8 @@ class SendWindow {
   // A request occupies the window until the replica responds, even after its batch has timed out.
   // `open_batch_count` also includes the batches that wait for a retry.
   bool has_capacity(size_t open_batch_count, TimePoint now) const;
+  // Whether the origin has recently refused a batch, or reported a queue.
+  bool is_congested(TimePoint now) const { return is_enabled_ && now < limit_expiry_time_; }
   // No refused batch is resent before it.
   TimePoint get_resume_time() const { return resume_time_; }
   void record_request(uint64_t request_id, TimePoint now) {

@@ -5,9 +5,7 @@
 namespace lemark {
 namespace {
 
-constexpr Duration min_poll_check_period = std::chrono::milliseconds(5);
-// So the checks of many polls take a few percent of the thread.
-constexpr Duration check_period_per_poll = std::chrono::microseconds(2);
+constexpr Duration poll_check_period = std::chrono::milliseconds(5);
 
 }  // namespace
 
@@ -41,45 +39,56 @@ void StatusPolls::read_status(StatusQuery query, Callback<TransferAnswer> callba
     connections_.get_executor().post_task([this] { check_polls(); });
 }
 
-void StatusPolls::check_polls() {
+void StatusPolls::check_polls() noexcept {
   std::unique_lock lock(mutex_);
   std::vector<Poll> new_polls = std::exchange(new_polls_, {});
   lock.unlock();
-  std::ranges::move(new_polls, std::back_inserter(recent_polls_));
-  const TimePoint now = Clock::now();
-  const Duration wait_duration = std::min(min_wait_duration, connections_.get_options().timeout / 4);
-  for (; !recent_polls_.empty() && now - recent_polls_.front().start_time >= wait_duration;
-       recent_polls_.pop_front()) {
-    overdue_polls_.push_back(std::move(recent_polls_.front()));
+  for (Poll& poll : new_polls) {
+    poll.transfer.subscribe_to_receipt(receipt_events_, first_poll_id_ + polls_.size());
+    polls_.push_back(std::move(poll));
   }
-  for (std::deque<Poll>* polls : {&overdue_polls_, &recent_polls_}) {
-    for (Poll& poll : *polls) {
-      if (try_finish_poll(poll, now)) --poll_count_;
-    }
-    std::erase_if(*polls, [](const Poll& poll) { return !poll.request; });
+  std::unique_lock events_lock(receipt_events_->mutex);
+  const std::vector<uint64_t> answered_ids = std::exchange(receipt_events_->call_ids, {});
+  events_lock.unlock();
+  for (const uint64_t poll_id : answered_ids) {
+    if (Poll* poll = find_poll(poll_id)) answer_poll(std::exchange(*poll, {}));
+  }
+  const TimePoint now = Clock::now();
+  const Duration timeout = connections_.get_options().timeout;
+  for (; !polls_.empty() &&
+         (!polls_.front().request || connections_.is_closed() || now >= polls_.front().start_time + timeout);
+       polls_.pop_front(), ++first_poll_id_) {
+    if (!polls_.front().request) continue;
+    static const Error error(ErrorCode::unavailable,
+                             "timed out; the submission of the transfer has had no receipt");
+    --poll_count_;
+    polls_.front().request->callback(connections_.is_closed() ? Connections::create_closed_error() : error);
+  }
+  while (!overdue_ids_.empty() && overdue_ids_.front() < first_poll_id_) overdue_ids_.pop_front();
+  for (first_recent_id_ = std::max(first_recent_id_, first_poll_id_);
+       first_recent_id_ < first_poll_id_ + polls_.size(); ++first_recent_id_) {
+    const Poll* poll = find_poll(first_recent_id_);
+    if (poll == nullptr) continue;
+    if (now - poll->start_time < std::min(min_wait_duration, timeout / 4)) break;
+    overdue_ids_.push_back(first_recent_id_);
   }
   start_reads();
   lock.lock();
-  is_check_scheduled_ = !new_polls_.empty() || !recent_polls_.empty() || !overdue_polls_.empty();
+  is_check_scheduled_ = !new_polls_.empty() || !polls_.empty();
   if (!is_check_scheduled_) return;
-  const Duration period = min_poll_check_period + check_period_per_poll * static_cast<int64_t>(poll_count_);
-  connections_.get_executor().schedule_task(connections_.is_closed() ? now : now + period,
+  connections_.get_executor().schedule_task(connections_.is_closed() ? now : now + poll_check_period,
                                             [this] { check_polls(); });
 }
 
-bool StatusPolls::try_finish_poll(Poll& poll, TimePoint now) {
-  const auto finish_poll = [&](Result<TransferAnswer> result) noexcept {
-    std::exchange(poll.request, nullptr)->callback(std::move(result));
-    return true;
-  };
-  if (connections_.is_closed()) return finish_poll(Connections::create_closed_error());
+StatusPolls::Poll* StatusPolls::find_poll(uint64_t poll_id) {
+  if (poll_id < first_poll_id_) return nullptr;
+  Poll& poll = polls_[poll_id - first_poll_id_];
+  return poll.request ? &poll : nullptr;
+}
+
+void StatusPolls::answer_poll(Poll poll) {
+  --poll_count_;
   const Receipt* receipt = poll.transfer.find_receipt();
-  if (receipt == nullptr) {
-    if (now < poll.start_time + connections_.get_options().timeout) return false;
-    static const Error error(ErrorCode::unavailable,
-                             "timed out; the submission of the transfer has had no receipt");
-    return finish_poll(error);
-  }
   const auto& key = std::get<ReferenceKey>(poll.request->query.key);
   const Leaf leaf = receipt->get_leaf();
   const auto& transfer = std::get<TransferBody>(leaf.body);
@@ -88,10 +97,9 @@ bool StatusPolls::try_finish_poll(Poll& poll, TimePoint now) {
   if (fields.member != key.member || fields.reference != key.reference ||
       fields.created_at != key.created_at || transfer.result.outcome == Outcome::duplicate ||
       !context.is_receipt_valid(*receipt)) {
-    start_read(std::exchange(poll, {}), /*is_limited=*/false);
-    return true;
+    return start_read(std::move(poll), /*is_limited=*/false);
   }
-  return finish_poll(
+  poll.request->callback(
       TransferAnswer{.status = TransferStatus::committed,
                      .id = leaf.id,
                      .receipt = poll.request->query.include_receipt ? std::optional(*receipt) : std::nullopt,
@@ -101,12 +109,12 @@ bool StatusPolls::try_finish_poll(Poll& poll, TimePoint now) {
 // The latest goes first, since the earliest may have no time left for a read.
 void StatusPolls::start_reads() {
   const Duration max_age = connections_.get_options().timeout * 3 / 4;
-  while (running_read_count_ < max_running_read_count && !overdue_polls_.empty() &&
-         Clock::now() - overdue_polls_.back().start_time < max_age) {
-    Poll poll = std::move(overdue_polls_.back());
-    overdue_polls_.pop_back();
+  for (; running_read_count_ < max_running_read_count && !overdue_ids_.empty(); overdue_ids_.pop_back()) {
+    Poll* poll = find_poll(overdue_ids_.back());
+    if (poll == nullptr) continue;
+    if (Clock::now() - poll->start_time >= max_age) return;
     --poll_count_;
-    start_read(std::move(poll), /*is_limited=*/true);
+    start_read(std::exchange(*poll, {}), /*is_limited=*/true);
   }
 }
 

@@ -25,7 +25,6 @@ class StatusPolls {
     StatusQuery query;
     Callback<TransferAnswer> callback;
   };
-  // It is small, since each check reads and moves all of them.
   struct Poll {
     std::unique_ptr<Request> request;  // Null once it is answered or sent.
     OpenTransfers::Handle transfer;
@@ -34,20 +33,25 @@ class StatusPolls {
 
   OpenTransfers::Handle find_transfer(const StatusQuery& query);
   // These run on the executor's thread.
-  void check_polls();
-  // Returns false if `poll` must wait on.
-  bool try_finish_poll(Poll& poll, TimePoint now);
+  void check_polls() noexcept;
+  // Returns null if the poll is answered or sent.
+  Poll* find_poll(uint64_t poll_id);
+  void answer_poll(Poll poll);
   void start_reads();
   void start_read(Poll poll, bool is_limited);
 
   Connections& connections_;
   Reader& reader_;
   std::atomic<size_t> poll_count_ = 0;
+  const std::shared_ptr<OpenTransfers::ReceiptEvents> receipt_events_ =
+      std::make_shared<OpenTransfers::ReceiptEvents>();
   std::mutex mutex_;  // Guards the next two.
   std::vector<Poll> new_polls_;
   bool is_check_scheduled_ = false;
-  std::deque<Poll> recent_polls_;  // Both are in the order of start_time.
-  std::deque<Poll> overdue_polls_;
+  std::deque<Poll> polls_;  // In the order of start_time, with consecutive IDs.
+  uint64_t first_poll_id_ = 0;
+  uint64_t first_recent_id_ = 0;      // The polls before it have waited for min_wait_duration.
+  std::deque<uint64_t> overdue_ids_;  // Of those, in ascending order. Some are answered.
   size_t running_read_count_ = 0;
 };
 

@@ -41,10 +41,13 @@ void StreamOrder::remove_batch(uint64_t batch_id) {
   waiting_ids_.erase(batch_id);
 }
 
-void StreamOrder::remove_executed_batches(uint64_t batch_id) {
-  if (!contains_batch(batch_id)) return;
+std::vector<uint64_t> StreamOrder::remove_executed_batches(uint64_t batch_id) {
+  if (!contains_batch(batch_id)) return {};
   sequences_.erase(sequences_.begin(), sequences_.upper_bound(batch_id));
-  waiting_ids_.erase(waiting_ids_.begin(), waiting_ids_.upper_bound(batch_id));
+  const auto end = waiting_ids_.upper_bound(batch_id);
+  std::vector<uint64_t> removed_ids(waiting_ids_.begin(), end);
+  waiting_ids_.erase(waiting_ids_.begin(), end);
+  return removed_ids;
 }
 
 }  // namespace lemark

@@ -3,6 +3,7 @@
 #include <map>
 #include <optional>
 #include <set>
+#include <vector>
 
 #include "receipt/payment_identity.h"
 
@@ -34,7 +35,8 @@ class StreamOrder {
   // Later batches may pass `batch_id` from now on.
   void remove_batch(uint64_t batch_id);
   // An attempt of `batch_id` has created an entry, which proves that the earlier batches have executed.
-  void remove_executed_batches(uint64_t batch_id);
+  // Returns those of them that were waiting for a position.
+  std::vector<uint64_t> remove_executed_batches(uint64_t batch_id);
 
  private:
   using SequenceMap = std::map<uint64_t, uint64_t>;

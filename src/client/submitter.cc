@@ -1,15 +1,15 @@
 #include "client/submitter.h"
 
+#include "client/send_scheduler.h"
+
 namespace lemark {
 namespace {
 
 using namespace std::chrono_literals;
 
-// A backlog is signed in parts of this many batches, so that the loop reads a refusal in between.
-constexpr int max_iteration_batch_count = 128;
 constexpr size_t min_unpaced_write_bytes = size_t{16} << 10;
-// While another client has the next transfer in flight.
-constexpr Duration copy_check_interval = 10ms;
+// While a batch cannot be signed in the ledger's format version.
+constexpr Duration format_retry_interval = 20ms;
 // Like a replica, the client does not start a batch within this time, or a quarter of the timeout, before its
 // deadline.
 constexpr Duration max_late_margin = 250ms;
@@ -76,11 +76,8 @@ void Submitter::submit_transfer(const Transfer& transfer, const TransferConditio
   }
   TransferCall call{std::move(callback), std::move(relations)};
   OpenTransfers& transfers = connections_.get_context().get_open_transfers();
-  if (options_.shares_requests && transfers.is_enabled()) {
-    call.transfer = transfers.add_transfer(
-        OpenTransfers::compute_key(connections_.get_name(), connections_.get_key().get_public_key(),
-                                   transfer.reference, transfer.created_at));
-  }
+  if (options_.shares_requests && transfers.is_enabled())
+    call.transfer = transfers.add_transfer(compute_transfer_key(transfer.reference, transfer.created_at), this);
   const Result<bool> needs_wakeup = queue_.push_transfer(transfer, condition, call, deadline);
   if (const auto* error = std::get_if<Error>(&needs_wakeup)) {
     call.relations.link.record_failure(*error);
@@ -91,7 +88,14 @@ void Submitter::submit_transfer(const Transfer& transfer, const TransferConditio
 
 void Submitter::fail_transfers(const Error& error) {
   while (!batches_.empty()) fail_batch(batches_.begin(), error);
-  while (auto batch = queue_.take_batch(true)) fail_batch(add_batch(std::move(*batch)), error);
+  while (!queue_.is_empty()) {
+    if (error.get_code() == ErrorCode::permission_denied) {  // Each transfer then needs a lookup.
+      encode_copies(queue_.take_copies(/*is_due_only=*/true, [](const TransferCopy&) { return true; }));
+    } else {
+      fail_copies(TimePoint::max(), [&] { return error; });
+    }
+    if (auto batch = queue_.take_batch(true)) fail_batch(add_batch(std::move(*batch)), error);
+  }
 }
 
 void Submitter::advance_state() {
@@ -102,13 +106,35 @@ void Submitter::advance_state() {
   stream_.maintain_stream(now);
   if (now >= next_check_time_) {
     next_check_time_ = stream_.get_next_check_time(now);
-    check_deadlines(now);
+    fail_overdue_batches(now);
+    probe_old_batches(now);
   }
-  send_batches(now);
+  schedule_wakeup(next_check_time_);
+  request_time_slice();
+}
+
+void Submitter::request_time_slice() {
+  if (std::exchange(has_requested_slice_, true)) return;
+  SendScheduler::add_task(connections_.get_executor(), [this](TimePoint end_time) { run_time_slice(end_time); });
+}
+
+void Submitter::run_time_slice(TimePoint end_time) {
+  has_requested_slice_ = is_slice_over_ = false;
+  if (connections_.is_closed()) return fail_transfers(Connections::create_closed_error());
+  slice_end_time_ = end_time;
+  const TimePoint now = Clock::now();
+  if (stream_.accepts_batches()) {
+    drop_late_batches(now);
+    if (now >= window_.get_resume_time()) resend_attempts(now);
+    send_ordered_batches(now);
+    send_unordered_batches(now);
+    if (!is_paused(now)) send_waiting_transfers(now);
+  }
+  deliver_answered_copies();
+  if (is_slice_over_) return request_time_slice();
   if (window_.get_resume_time() > now) schedule_wakeup(window_.get_resume_time());
   const TimePoint partial_time = get_next_partial_time();
-  schedule_wakeup(partial_time > now && !queue_.is_empty() ? std::min(partial_time, next_check_time_)
-                                                           : next_check_time_);
+  if (partial_time > now && !queue_.is_empty()) schedule_wakeup(partial_time);
 }
 
 void Submitter::schedule_wakeup(TimePoint time) {
@@ -136,12 +162,12 @@ void Submitter::fail_overdue_batches(TimePoint now) {
   const auto create_error = [&](const std::string& message) {
     return create_batch_timeout_error(message.empty() ? oldest_message : message);
   };
-  for (auto next = batches_.begin(); next != batches_.end();) {
-    const auto position = next++;
-    if (now >= position->second.deadline)
-      abandon_batch(position, create_error(position->second.failure_message), now);
+  while (!deadlines_.empty() && deadlines_.begin()->first <= now) {
+    const auto position = batches_.find(deadlines_.begin()->second);
+    abandon_batch(position, create_error(position->second.failure_message), now);
   }
   abandoned_requests_.remove_expired_requests(now);
+  fail_copies(now, [&] { return create_error({}); });
   while (auto batch = queue_.take_overdue_batch(now)) {
     deliver_shared_receipts(*batch);
     if (!batch->calls.empty()) abandon_queued_batch(std::move(*batch), create_error({}), now);
@@ -165,6 +191,7 @@ void Submitter::drop_late_batches(TimePoint now) {
     if (!is_in_flight(position) && !position->second.is_postdated && next != batches_.end())
       abandon_batch(position, create_batch_timeout_error(position->second.failure_message), max_deadline);
   }
+  if (fail_copies(now + margin, [] { return error; })) window_.record_drop(options_.timeout, now);
   while (auto batch = queue_.take_overdue_batch(now + margin)) {
     deliver_shared_receipts(*batch);
     if (batch->calls.empty()) continue;
@@ -179,10 +206,7 @@ bool Submitter::is_in_flight(BatchMap::const_iterator position) const {
 
 void Submitter::abandon_batch(BatchMap::iterator position, const Error& error, TimePoint time) {
   auto& [batch_id, batch] = *position;
-  if (const auto deadline = extend_requests(batch.calls, error, time)) {
-    batch.deadline = *deadline;
-    return;
-  }
+  if (const auto deadline = extend_requests(batch.calls, error, time)) return set_deadline(position, *deadline);
   if (is_in_flight(position) && !batch.is_confirming && stream_.is_ready() && options_.shares_requests)
     abandoned_requests_.add_request(batch_id, batch.signed_batch, batch.calls, time + options_.timeout);
   if (resend_ids_.contains(batch_id) && options_.uses_congestion_control) order_.record_lost_batch(batch_id);
@@ -199,16 +223,19 @@ void Submitter::abandon_queued_batch(TransferBatch batch, const Error& error, Ti
   remove_failed_transfers(position);
 }
 
-void Submitter::check_deadlines(TimePoint now) {
-  fail_overdue_batches(now);
-  probe_old_batches(now);
-  for (auto next = batches_.begin(); next != batches_.end();) {
-    const auto position = next++;
-    const auto& [batch_id, batch] = *position;
-    if (!batch.builder) continue;
-    if (batch.retry_time > now) next_check_time_ = std::min(next_check_time_, batch.retry_time);
-    if (!order_.contains_batch(batch_id)) try_start_attempt(position, now);
-  }
+void Submitter::set_deadline(BatchMap::iterator position, TimePoint deadline) {
+  deadlines_.erase({std::exchange(position->second.deadline, deadline), position->first});
+  deadlines_.emplace(deadline, position->first);
+}
+
+void Submitter::set_retry_time(BatchMap::iterator position, TimePoint retry_time) {
+  unordered_retry_times_.erase({std::exchange(position->second.retry_time, retry_time), position->first});
+  index_unordered_batch(position);
+}
+
+void Submitter::index_unordered_batch(BatchMap::iterator position) {
+  const auto& [batch_id, batch] = *position;
+  if (batch.builder && !order_.contains_batch(batch_id)) unordered_retry_times_.emplace(batch.retry_time, batch_id);
 }
 
 bool Submitter::has_expired(const Batch& batch) const {
@@ -216,16 +243,22 @@ bool Submitter::has_expired(const Batch& batch) const {
 }
 
 void Submitter::probe_old_batches(TimePoint now) {
+  if (!expiry_probe_.is_candidate(min_created_at_)) return;
+  Timestamp min_created_at = std::numeric_limits<Timestamp>::max();
   for (const auto& [batch_id, batch] : batches_) {
-    if (now < batch.submission_time + expiry_probe_delay || !order_.contains_batch(batch_id)) continue;
-    if (expiry_probe_.is_candidate(batch.max_created_at))
+    if (!order_.contains_batch(batch_id)) continue;
+    min_created_at = std::min(min_created_at, batch.max_created_at);
+    if (now >= batch.submission_time + expiry_probe_delay && expiry_probe_.is_candidate(batch.max_created_at))
       return expiry_probe_.start_probe(batch.max_created_at, now);
   }
+  min_created_at_ = min_created_at;
 }
 
 void Submitter::release_expired_batches(Timestamp expired_time) {
-  for (const auto& [batch_id, batch] : batches_) {
-    if (batch.max_created_at <= expired_time) order_.remove_batch(batch_id);
+  for (auto position = batches_.begin(); position != batches_.end(); ++position) {
+    if (position->second.max_created_at > expired_time) continue;
+    order_.remove_batch(position->first);
+    index_unordered_batch(position);
   }
   next_check_time_ = {};
   schedule_wakeup({});
@@ -241,17 +274,9 @@ bool Submitter::is_paused(TimePoint now) const {
          (options_.uses_congestion_control && (now < window_.get_resume_time() || !resend_ids_.empty()));
 }
 
-void Submitter::send_batches(TimePoint now) {
-  if (!stream_.accepts_batches()) return;
-  drop_late_batches(now);
-  if (now >= window_.get_resume_time()) resend_attempts(now);
-  send_ordered_batches(now);
-  if (!is_paused(now)) send_waiting_transfers(now);
-}
-
 // An attempt stays unchanged if it can, so that the origin and the leader recognise a copy.
 void Submitter::resend_attempts(TimePoint now) {
-  while (!resend_ids_.empty() && window_.has_capacity(0, now)) {
+  for (; !is_slice_over_ && !resend_ids_.empty() && window_.has_capacity(0, now); check_time_slice()) {
     const auto position = batches_.find(resend_ids_.extract(resend_ids_.begin()).value());
     const bool is_outdated = order_.follows_failed_attempt(position->first) ||
                              position->second.signed_batch->get_version() != stream_.find_format_version();
@@ -267,53 +292,57 @@ void Submitter::send_waiting_transfers(TimePoint now) {
     if (queued_bytes == 0) return;
     if (queued_bytes < min_unpaced_write_bytes) return schedule_wakeup(write_time);
   }
-  for (int count = 0;
-       order_.accepts_new_batch() && in_flight_bytes_ - postdated_bytes_ < options_.max_in_flight_bytes &&
-       window_.has_capacity(batches_.size() - postdated_batch_count_, now);
-       ++count) {
-    if (count == max_iteration_batch_count) return schedule_wakeup(Clock::now());
+  for (; !is_slice_over_ && order_.accepts_new_batch() &&
+         in_flight_bytes_ - postdated_bytes_ < options_.max_in_flight_bytes &&
+         window_.has_capacity(batches_.size() - postdated_batch_count_, now);
+       check_time_slice()) {
     std::optional<TransferBatch> queued = take_queued_batch(now);
     if (!queued) return;
     const auto position = add_batch(std::move(*queued));
     pacer_.record_batch(position->second.calls.size(),
                         std::chrono::ceil<Duration>(now - std::exchange(last_batch_time_, now)));
-    if (!has_expired(position->second)) order_.add_waiting_batch(position->first);
+    has_expired(position->second) ? index_unordered_batch(position) : order_.add_waiting_batch(position->first);
     if (!try_start_attempt(position, now)) return;
   }
 }
 
 Submitter::BatchMap::iterator Submitter::add_batch(TransferBatch queued) {
-  for (TransferCall& call : queued.calls) call.transfer.record_request();
+  const TimePoint submission_time = queued.first_deadline - options_.timeout;
+  const TimePoint now = Clock::now();
+  for (TransferCall& call : queued.calls) call.transfer.record_request(submission_time, now);
   in_flight_bytes_ += queued.byte_count;
-  return batches_.emplace_hint(batches_.end(), ++last_request_id_,
+  min_created_at_ = std::min(min_created_at_, queued.max_created_at);
+  deadlines_.emplace(queued.deadline, ++last_request_id_);
+  return batches_.emplace_hint(batches_.end(), last_request_id_,
                                Batch{.builder = std::move(queued.builder),
                                      .has_checked_transfer = queued.has_checked_transfer,
                                      .calls = std::move(queued.calls),
                                      .byte_count = queued.byte_count,
                                      .max_created_at = queued.max_created_at,
-                                     .submission_time = queued.first_deadline - options_.timeout,
+                                     .submission_time = submission_time,
                                      .deadline = queued.deadline});
 }
 
-std::optional<TransferBatch> Submitter::take_queued_batch(TimePoint now) {
-  const auto should_wait = [&](const TransferBatch& batch) {
-    return std::ranges::any_of(batch.calls, &OpenTransfers::Handle::is_in_flight, &TransferCall::transfer) &&
-           copy_delay_.should_wait(batch.first_deadline - options_.timeout,
-                                   window_.is_silent(CopyDelay::max_delay, now), now);
-  };
-  while (auto batch = queue_.take_batch(now >= get_next_partial_time(), std::ref(should_wait))) {
-    copy_delay_.finish_wait(now);
-    deliver_shared_receipts(*batch);
-    if (!batch->calls.empty()) return batch;
+void Submitter::send_ordered_batches(TimePoint now) {
+  for (; !is_slice_over_ && order_.find_next_batch(); check_time_slice()) {
+    const auto position = batches_.find(order_.find_next_batch().value());
+    if (position->second.retry_time > now) return schedule_wakeup(position->second.retry_time);
+    if (!try_start_attempt(position, now)) return;
   }
-  if (copy_delay_.is_waiting()) schedule_wakeup(now + copy_check_interval);
-  return std::nullopt;
 }
 
-void Submitter::send_ordered_batches(TimePoint now) {
-  while (const auto batch_id = order_.find_next_batch()) {
-    if (!try_start_attempt(batches_.find(*batch_id), now)) return;
+void Submitter::send_unordered_batches(TimePoint now) {
+  for (; !is_slice_over_ && !unordered_retry_times_.empty() && can_start_attempt(now); check_time_slice()) {
+    const auto [retry_time, batch_id] = *unordered_retry_times_.begin();
+    if (retry_time > now) return schedule_wakeup(retry_time);
+    const auto position = batches_.find(batch_id);
+    if (!try_start_attempt(position, now) && position->second.builder)
+      set_retry_time(position, now + format_retry_interval);
   }
+}
+
+bool Submitter::can_start_attempt(TimePoint now) const {
+  return stream_.accepts_batches() && !is_paused(now) && window_.has_capacity(0, now);
 }
 
 bool Submitter::remove_failed_transfers(BatchMap::iterator position) {
@@ -349,9 +378,7 @@ bool Submitter::remove_failed_transfers(BatchMap::iterator position) {
 
 bool Submitter::try_start_attempt(BatchMap::iterator position, TimePoint now) {
   auto& [batch_id, batch] = *position;
-  if (!batch.builder || now < batch.retry_time || !stream_.accepts_batches() || is_paused(now) ||
-      !window_.has_capacity(0, now))
-    return false;
+  if (!batch.builder || now < batch.retry_time || !can_start_attempt(now)) return false;
   if (!remove_failed_transfers(position)) return true;
   const std::optional<FormatVersion> version = stream_.find_format_version();
   if (!version) {
@@ -371,6 +398,7 @@ bool Submitter::try_start_attempt(BatchMap::iterator position, TimePoint now) {
     return std::move(builder).sign_batch(configuration->origin, key, *version, stream_position);
   };
   batch.builder.reset();
+  unordered_retry_times_.erase({batch.retry_time, batch_id});
   if (SigningThread* thread = connections_.get_signing_thread()) {
     if (batch.send_time == TimePoint()) batch.failure_message = "the key has not returned a signature";
     sign_on_thread(*thread, batch_id, std::move(sign_attempt));
@@ -421,6 +449,7 @@ void Submitter::set_attempt(Batch& batch, SharedBatch signed_batch) {
 void Submitter::send_attempt(BatchMap::iterator position) {
   auto& [batch_id, batch] = *position;
   batch.send_time = Clock::now();
+  for (TransferCall& call : batch.calls) call.transfer.record_request(batch.submission_time, batch.send_time);
   window_.record_request(batch_id, batch.send_time);
   stream_.send_batch({batch_id, batch.signed_batch, batch.submission_time, batch.deadline});
 }
@@ -428,8 +457,9 @@ void Submitter::send_attempt(BatchMap::iterator position) {
 void Submitter::handle_stream_start() {
   window_.clear_requests();
   abandoned_requests_.clear_requests();
-  for (auto& [batch_id, batch] : batches_) {
-    batch.retry_time = {};
+  for (auto position = batches_.begin(); position != batches_.end(); ++position) {
+    const auto& [batch_id, batch] = *position;
+    set_retry_time(position, {});
     if (batch.signed_batch && !batch.is_confirming) resend_ids_.insert(resend_ids_.end(), batch_id);
   }
   next_check_time_ = {};
@@ -468,6 +498,8 @@ void Submitter::erase_batch(BatchMap::iterator position) {
   queue_.release_bytes(position->second.byte_count);
   order_.remove_batch(position->first);
   resend_ids_.erase(position->first);
+  deadlines_.erase({position->second.deadline, position->first});
+  unordered_retry_times_.erase({position->second.retry_time, position->first});
   batches_.erase(position);
 }
 

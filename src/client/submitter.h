@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include <map>
 #include <set>
 
@@ -24,6 +26,9 @@ namespace lemark {
 // each takes whatever is waiting: batches grow with the load. An external key signs one batch at a time, so
 // they also grow with its latency.
 //
+// No step costs more than O(log n) for each batch or call that it changes, where n is the backlog. Signing and
+// sending run in the time slices of the SendScheduler.
+//
 // A refusal for overload pauses the whole stream. The refused attempts are then sent again, unchanged and in
 // order, before any other.
 //
@@ -34,8 +39,18 @@ namespace lemark {
 // still waits for does not fail, and so keeps its position.
 class Submitter {
  public:
+  // Returns the callback that a copy needs once it is sent, and so can be skipped.
+  using CallbackWrapper = std::function<Callback<TransferAnswer>(
+      const TransferRequest& transfer, Callback<TransferAnswer> callback, TimePoint deadline)>;
+
   Submitter(Connections& connections, Reader& reader);
 
+  // Requires that no transfer has been submitted.
+  void set_callback_wrapper(CallbackWrapper wrapper) { wrap_callback_ = std::move(wrapper); }
+  // Thread-safe. If another client of the context has the same transfer open, this takes `callback`, queues
+  // a TransferCopy and returns true.
+  bool try_submit_copy(const TransferRequest& transfer, const TransferCondition& condition,
+                       Callback<TransferAnswer>& callback);
   // Thread-safe. The answer can have a skip_reason other than out_of_order.
   void submit_transfer(const Transfer& transfer, const TransferCondition& condition,
                        Callback<TransferAnswer> callback, TimePoint deadline, CallRelations relations = {});
@@ -69,13 +84,19 @@ class Submitter {
     ReplicaSet confirming_replicas = 0;  // Each voter is asked once before any is asked again.
   };
   using BatchMap = std::map<uint64_t, Batch>;
+  using TimeIndex = absl::btree_set<std::pair<TimePoint, uint64_t>>;  // With batch IDs.
   // What one replica reports, without proof, about the transfers that have no entry.
   struct Skips {
     ReplicaId replica = no_replica;
     std::map<uint32_t, std::optional<SkipReason>> reasons;  // By offset. Nothing stands for `expired`.
   };
 
+  uint64_t compute_transfer_key(std::string_view reference, Timestamp created_at) const;
   void advance_state();
+  void request_time_slice();
+  void run_time_slice(TimePoint end_time);
+  // Follows each unit of work, so that every time slice has one.
+  void check_time_slice() { is_slice_over_ = Clock::now() >= slice_end_time_; }
   void schedule_wakeup(TimePoint time);
   void cancel_wakeup();
   Error create_batch_timeout_error(const std::string& cause) const;
@@ -86,23 +107,36 @@ class Submitter {
   // These two fail the calls, except those with a repetition whose deadline is after `time`.
   void abandon_batch(BatchMap::iterator position, const Error& error, TimePoint time);
   void abandon_queued_batch(TransferBatch batch, const Error& error, TimePoint time);
-  void check_deadlines(TimePoint now);
   // Such a batch creates no entry, and its answer can wait for an archive, so later batches may pass it.
   bool has_expired(const Batch& batch) const;
   // Starts the probe for the first batch that can be too old, and has delayed its successors.
   void probe_old_batches(TimePoint now);
   // Removes from the StreamOrder each batch that has no later created_at than `expired_time`.
   void release_expired_batches(Timestamp expired_time);
-  void send_batches(TimePoint now);
   void resend_attempts(TimePoint now);
   void send_waiting_transfers(TimePoint now);
   BatchMap::iterator add_batch(TransferBatch queued);
   // Returns the next batch to send, without the transfers whose receipts other clients have had.
   std::optional<TransferBatch> take_queued_batch(TimePoint now);
-  // Answers those transfers, and removes them from `batch`.
+  // Whether a call from `submission_time` waits for another client's request for `transfer`.
+  bool should_await_request(const OpenTransfers::Handle& transfer, TimePoint submission_time, TimePoint now);
+  // Answers the copies whose transfers have receipts, and removes them from `copies`.
+  void deliver_shared_receipts(std::vector<TransferCopy>& copies);
+  void deliver_answered_copies();
+  // Turns `copies` into ordinary transfers of the queue, except those that have receipts.
+  void encode_copies(std::vector<TransferCopy> copies);
+  // Ends the copies whose deadline is at or before `time`. Returns whether any had no receipt.
+  bool fail_copies(TimePoint time, const std::function<Error()>& create_error);
+  // Answers the transfers whose receipts other clients have had, and removes them from `batch`.
   void deliver_shared_receipts(TransferBatch& batch);
   TimePoint get_next_partial_time() const;
   void send_ordered_batches(TimePoint now);
+  void send_unordered_batches(TimePoint now);
+  // Must follow each change after which a batch can have `builder` and no position in the StreamOrder.
+  void index_unordered_batch(BatchMap::iterator position);
+  void set_retry_time(BatchMap::iterator position, TimePoint retry_time);
+  void set_deadline(BatchMap::iterator position, TimePoint deadline);
+  bool can_start_attempt(TimePoint now) const;
   // Removes from `builder` the transfers that have failed, and fails those whose chain has stopped. Returns
   // false, after erasing the batch, if none is left.
   bool remove_failed_transfers(BatchMap::iterator position);
@@ -157,6 +191,14 @@ class Submitter {
   SendWindow window_{options_.uses_congestion_control};
   BatchMap batches_;               // By request ID.
   std::set<uint64_t> resend_ids_;  // Their signed attempts are not in flight on the current stream.
+  TimeIndex deadlines_;            // Of all batches.
+  TimeIndex unordered_retry_times_;  // Of the batches that have `builder`, and are not in order_.
+  // At most the max_created_at of each batch in order_.
+  Timestamp min_created_at_ = std::numeric_limits<Timestamp>::max();
+  CallbackWrapper wrap_callback_;
+  bool has_requested_slice_ = false;
+  bool is_slice_over_ = false;
+  TimePoint slice_end_time_;
   bool is_signing_ = false;
   uint64_t last_request_id_ = 0;
   size_t in_flight_bytes_ = 0;

@@ -44,15 +44,6 @@ bool has_same_fields(const TransferFields& stored, TransferFields sent) {
   return stored == sent;
 }
 
-// Whether the ledger would answer `transfer` of `member` with `receipt`.
-bool is_replay_receipt(const Receipt& receipt, std::string_view member, const Transfer& transfer) {
-  const TransferBody original = receipt.get_transfer();
-  const TransferFields& fields = original.fields;
-  return original.result.outcome != Outcome::duplicate && fields.member == member &&
-         fields.reference == transfer.reference && fields.created_at == transfer.created_at &&
-         has_same_content(transfer, fields);
-}
-
 void check_offsets(uint64_t first_offset, uint64_t count, size_t batch_size) {
   if (first_offset + count > batch_size) {
     throw_error(ErrorCode::invalid_argument, "offsets [{}, {}) exceed the batch size {}", first_offset,
@@ -93,26 +84,6 @@ size_t count_unanswered_transfers(const std::vector<TransferCall>& calls) {
 }
 
 }  // namespace
-
-void Submitter::deliver_shared_receipts(TransferBatch& batch) {
-  if (std::ranges::none_of(batch.calls, &OpenTransfers::Handle::find_receipt, &TransferCall::transfer))
-    return;
-  auto next_call = batch.calls.begin();
-  batch.builder.remove_transfers([&](const Transfer& transfer, const TransferCondition& /*condition*/) {
-    TransferCall& call = *next_call++;
-    const Receipt* receipt = call.transfer.find_receipt();
-    if (receipt == nullptr || !is_replay_receipt(*receipt, connections_.get_name(), transfer) ||
-        !connections_.get_context().is_receipt_valid(*receipt))
-      return false;
-    const size_t byte_count = estimate_transfer_bytes(transfer);
-    batch.byte_count -= byte_count;
-    queue_.release_bytes(byte_count);
-    call.deliver_result(
-        TransferAnswer{TransferStatus::committed, receipt->get_leaf().id, *receipt, /*is_replay=*/true});
-    return true;
-  });
-  std::erase_if(batch.calls, std::mem_fn(&TransferCall::is_answered));
-}
 
 void Submitter::handle_update(uint64_t request_id, SubmitUpdate update, OriginStream::Delays delays) {
   const bool is_refusal = update.error && update.error->get_code() == ErrorCode::overloaded;
@@ -218,7 +189,9 @@ void Submitter::deliver_receipts(BatchMap::iterator position, ReceiptRun run, Sk
       skips.reasons[batch_offset] = std::nullopt;
     } else if (!batch.calls[batch_offset].is_answered()) {
       const bool is_replay = batch.attempts->resolve_replay(leaf);
-      if (!is_replay) order_.remove_executed_batches(batch_id);
+      if (!is_replay) {
+        for (const uint64_t id : order_.remove_executed_batches(batch_id)) index_unordered_batch(batches_.find(id));
+      }
       if (!is_replay && offset == 0) expiry_horizon_.record_receipt(receipt);
       TransferAnswer answer{TransferStatus::committed, leaf.id, std::move(receipt), is_replay};
       if (is_opening_event(leaf)) {
@@ -390,9 +363,9 @@ void Submitter::prepare_attempt(BatchMap::iterator position, TimePoint retry_tim
   in_flight_bytes_ -= answered_bytes;
   queue_.release_bytes(answered_bytes);
   if (order_.contains_batch(batch_id)) order_.add_waiting_batch(batch_id);
-  batch.retry_time = retry_time;
-  next_check_time_ = std::min(next_check_time_, retry_time);
-  schedule_wakeup(next_check_time_);
+  min_created_at_ = std::min(min_created_at_, batch.max_created_at);
+  set_retry_time(position, retry_time);
+  schedule_wakeup(retry_time);
 }
 
 void Submitter::prepare_retry(BatchMap::iterator position, const Error& error, Duration retry_delay) {

@@ -8,6 +8,9 @@
 namespace lemark {
 namespace {
 
+// What a repetition counts for without its transfer.
+constexpr size_t repetition_overhead_bytes = 128;
+
 uint64_t compute_request_key(const TransferRequest& transfer) {
   const Bytes condition =
       transfer.condition == TransferCondition() ? Bytes() : encode_fields(transfer.condition);
@@ -32,8 +35,15 @@ void TransferMerger::add_call(const TransferRequest& transfer, Callback<Transfer
   const auto [position, is_first] = entries_.try_emplace(key);
   Entry& entry = position->second;
   if (!is_first && !entry.is_failing && repetition_bytes_ < connections_.get_options().max_queue_bytes) {
-    repetition_bytes_ += estimate_transfer_bytes(transfer.get_view());
-    entry.repetitions.push_back({transfer, std::move(callback), deadline, precedes_request});
+    Repetition repetition{nullptr, std::move(callback), deadline, precedes_request, repetition_overhead_bytes};
+    if (!entry.repetitions.empty() && *entry.repetitions.back().transfer == transfer) {
+      repetition.transfer = entry.repetitions.back().transfer;
+    } else {
+      repetition.transfer = std::make_shared<const TransferRequest>(transfer);
+      repetition.byte_count = estimate_transfer_bytes(transfer.get_view());
+    }
+    repetition_bytes_ += repetition.byte_count;
+    entry.repetitions.push_back(std::move(repetition));
     if (deadline < entry.deadline) schedule_timeout(key, deadline);
     return;
   }
@@ -78,8 +88,7 @@ void TransferMerger::deliver_result(uint64_t key, Result<TransferAnswer> result)
   std::unique_lock lock(mutex_);
   const auto node = entries_.extract(key);
   auto& [callback, deadline, repetitions, is_failing] = node.mapped();
-  for (const Repetition& repetition : repetitions)
-    repetition_bytes_ -= estimate_transfer_bytes(repetition.transfer.get_view());
+  for (const Repetition& repetition : repetitions) repetition_bytes_ -= repetition.byte_count;
   lock.unlock();
   if (repetitions.empty()) return callback ? callback(std::move(result)) : void();
   auto* answer = std::get_if<TransferAnswer>(&result);
@@ -90,13 +99,17 @@ void TransferMerger::deliver_result(uint64_t key, Result<TransferAnswer> result)
   };
   if (callback) deliver_copy(callback);
   std::swap(repetitions.front(), *std::ranges::max_element(repetitions, {}, &Repetition::deadline));
+  const TransferRequest* matching_transfer = nullptr;
   for (Repetition& repetition : repetitions) {
+    if (is_executed && repetition.transfer.get() != matching_transfer &&
+        is_receipt_of(*answer->receipt, *repetition.transfer))
+      matching_transfer = repetition.transfer.get();
     // An open payment can have ended before a later call began.
-    if (is_failing || (is_executed && is_receipt_of(*answer->receipt, repetition.transfer) &&
+    if (is_failing || (repetition.transfer.get() == matching_transfer &&
                        (!answer->is_open() || repetition.precedes_request))) {
       deliver_copy(repetition.callback);
     } else {
-      add_call(repetition.transfer, std::move(repetition.callback), repetition.deadline,
+      add_call(*repetition.transfer, std::move(repetition.callback), repetition.deadline,
                /*precedes_request=*/true);
     }
   }
@@ -124,7 +137,7 @@ void TransferMerger::fail_overdue_repetitions(uint64_t key) {
   const auto is_overdue = [now](const Repetition& repetition) { return repetition.deadline <= now; };
   for (Repetition& repetition : position->second.repetitions) {
     if (!is_overdue(repetition)) continue;
-    repetition_bytes_ -= estimate_transfer_bytes(repetition.transfer.get_view());
+    repetition_bytes_ -= repetition.byte_count;
     callbacks.push_back(std::move(repetition.callback));
   }
   std::erase_if(position->second.repetitions, is_overdue);

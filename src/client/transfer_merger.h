@@ -31,10 +31,11 @@ class TransferMerger {
 
  private:
   struct Repetition {
-    TransferRequest transfer;
+    std::shared_ptr<const TransferRequest> transfer;  // Equal repetitions share it.
     Callback<TransferAnswer> callback;
     TimePoint deadline;
     bool precedes_request = false;  // The call began before the open request.
+    size_t byte_count = 0;          // Its part of repetition_bytes_.
   };
   struct Entry {
     Callback<TransferAnswer> callback;  // Null after its timeout.

@@ -25,6 +25,7 @@ struct TransferCall {
   Callback<TransferAnswer> callback;
   CallRelations relations;
   OpenTransfers::Handle transfer;
+  uint64_t number = 0;  // It rises with the client's calls.
 
   bool is_answered() const { return !callback; }
   // Does nothing if it is answered. An exception of the callback must not pass for an error in a response.
@@ -33,6 +34,15 @@ struct TransferCall {
   void fail_call(const Error& error) noexcept;
   // The caller answers the call, which counts as answered from now on.
   Callback<TransferAnswer> take_callback();
+};
+
+// A call that repeats an open transfer of another client. Most get that transfer's receipt, so it is encoded
+// only if it must be sent.
+struct TransferCopy {
+  Callback<TransferAnswer> callback;
+  OpenTransfers::Handle transfer;  // It has content.
+  TimePoint deadline;
+  uint64_t number = 0;  // As in TransferCall.
 };
 
 // A batch that is not signed yet.
@@ -57,8 +67,16 @@ class TransferQueue {
   // much quicker than throwing it.
   Result<bool> push_transfer(const Transfer& transfer, const TransferCondition& condition, TransferCall& call,
                              TimePoint deadline);
-  // Removes the first batch, if it is large enough to be sent without pacing, or if `accept_partial`,
-  // unless `should_wait` returns true for it.
+  // The same for a copy.
+  Result<bool> push_copy(TransferCopy& copy);
+  // Removes a limited number of the first copies, while `should_take` returns true. With `is_due_only`, it
+  // leaves those that follow the first batch.
+  std::vector<TransferCopy> take_copies(bool is_due_only,
+                                        const std::function<bool(const TransferCopy&)>& should_take);
+  // Encodes copies that take_copies has just returned with `is_due_only`, each at the position of its call.
+  void insert_copies(std::vector<TransferCopy> copies);
+  // Removes the first batch, if no copy precedes its end, and if it is large enough to be sent without
+  // pacing or `accept_partial`, unless `should_wait` returns true for it.
   std::optional<TransferBatch> take_batch(bool accept_partial,
                                           const std::function<bool(const TransferBatch&)>& should_wait = {});
   // Removes the first batch, if its deadline is at or before `time`.
@@ -66,11 +84,16 @@ class TransferQueue {
   // A transfer counts against max_queue_bytes from push_transfer until this call.
   void release_bytes(size_t byte_count);
   size_t get_batch_count() const;
-  bool is_empty() const { return get_batch_count() == 0; }
+  bool is_empty() const;
   // Of the batches that have not been taken.
   size_t get_queued_bytes() const;
 
  private:
+  bool is_full(size_t byte_count) const;
+  Error create_full_error() const;
+  void append_transfer(std::deque<TransferBatch>& batches, const Transfer& transfer,
+                       const TransferCondition& condition, TransferCall call, TimePoint deadline);
+  bool is_first_copy_due() const;
   bool is_first_batch_ready() const;
   TransferBatch pop_batch();
 
@@ -79,6 +102,8 @@ class TransferQueue {
   const size_t full_batch_bytes_;
   mutable std::mutex mutex_;
   std::deque<TransferBatch> batches_;
+  std::deque<TransferCopy> copies_;
+  uint64_t call_count_ = 0;
   size_t last_batch_bytes_ = 0;
   size_t queued_bytes_ = 0;
   size_t unanswered_bytes_ = 0;

@@ -12,6 +12,9 @@ namespace {
 
 // A connection reads this much per iteration, so that it cannot delay the others for long.
 constexpr size_t read_bytes = size_t{64} << 10;
+// A client reads until its socket is empty, since each response ends work and a late one causes more. This
+// bounds the time that one replica can take.
+constexpr int max_client_read_count = 32;
 constexpr size_t write_bytes = size_t{48} << 10;
 constexpr size_t tls_record_bytes = size_t{16} << 10;
 // No gRPC client causes this cost with one read.
@@ -178,19 +181,27 @@ void Connection::acknowledge_input(const Stream& stream, size_t byte_count) {
 void Connection::handle_events(uint32_t events) {
   if (is_in_handshake_step_) return;
   if ((events & EPOLLOUT) != 0) flush_output();
-  if (!is_closed()) read_socket();
+  const int max_read_count = is_established_ && !quota_ ? max_client_read_count : 1;
+  for (int count = 0; count < max_read_count && !is_closed(); ++count) {
+    if (read_socket() < read_bytes) return;
+  }
 }
 
-void Connection::read_socket() {
+size_t Connection::read_socket() {
   std::array<uint8_t, read_bytes> ciphertext;  // NOLINT(*-member-init)
   const ssize_t size = recv(descriptor_, ciphertext.data(), ciphertext.size(), 0);
-  if (size == 0) return close_connection("the peer closed the connection");
-  if (size < 0 && errno != EAGAIN && errno != EINTR)
-    return close_connection(std::generic_category().message(errno));
   const ByteView input = std::span(ciphertext).first(std::max<ssize_t>(size, 0));
-  if (!is_established_) return start_handshake_step(input);
-  tls_.set_input(input);
-  process_input();
+  if (size == 0) {
+    close_connection("the peer closed the connection");
+  } else if (size < 0 && errno != EAGAIN && errno != EINTR) {
+    close_connection(std::generic_category().message(errno));
+  } else if (!is_established_) {
+    start_handshake_step(input);
+  } else {
+    tls_.set_input(input);
+    process_input();
+  }
+  return input.size();
 }
 
 void Connection::start_handshake_step(ByteView input) {

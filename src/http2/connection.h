@@ -103,7 +103,8 @@ class Connection : public SocketHandler, public std::enable_shared_from_this<Con
                   std::optional<TimePoint> deadline);
   void remove_stream(int32_t stream_id, const Status& status);
   void receive_call(int32_t stream_id);
-  void read_socket();
+  // Returns the number of bytes that it has read.
+  size_t read_socket();
   void start_handshake_step(ByteView input);
   // Uses only tls_ and early_input_, so it may run on handshake_loop_.
   Result<bool> run_handshake_step(ByteView input);
