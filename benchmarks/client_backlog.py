@@ -72,7 +72,7 @@ def measure_backlog(options: argparse.Namespace) -> Report:
         burst_rate = 0 if is_outage else 3 * peak_rate / options.processes - rate
         reports = run_members(cluster, options, options.duration if is_outage else 0, rate=rate,
                               duration=options.duration + options.recovery, burst_rate=burst_rate,
-                              burst_duration=options.duration, max_duration=options.duration + 60)
+                              burst_duration=options.duration, max_duration=options.duration + 2 * options.recovery)
     if options.verbose:
         print(*reports[0][:-1:4], sep="\n", file=sys.stderr)
     drains = [measure_drain(lines[:-1], options.duration + 1 if is_outage else 0, rate / 2) for lines in reports]

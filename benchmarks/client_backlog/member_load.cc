@@ -24,7 +24,8 @@ ABSL_FLAG(double, burst_rate, 0, "further transfers per second, from the start")
 ABSL_FLAG(double, burst_duration, 0, "seconds");
 ABSL_FLAG(size_t, max_unanswered, SIZE_MAX, "the program holds further transfers itself");
 ABSL_FLAG(double, max_duration, 60, "seconds until the program ends with unanswered transfers");
-ABSL_FLAG(int, resubmit_ms, 0, "the resubmission timer; with 0, a transfer is resubmitted only after an error");
+ABSL_FLAG(int, resubmit_ms, 0,
+          "the resubmission timer; with 0, a transfer is resubmitted only after an error");
 ABSL_FLAG(size_t, resubmit_step, 1, "a resubmission goes to the client this many after the previous one");
 ABSL_FLAG(std::string, polls, "none", "the status query with each resubmission: none, dated or undated");
 ABSL_FLAG(size_t, read_interval, 0, "one balance read per this many new transfers");
@@ -46,7 +47,7 @@ struct Payment {
   std::string reference;
   Timestamp created_at = 0;
   double start_time = 0;
-  size_t client_index = 0;  // Of the latest call.
+  size_t client_index = 0;           // Of the latest call.
   bool has_several_clients = false;  // Then any of them can send it first.
   std::atomic<LogIndex> log_index = 0;
   std::atomic<bool> has_failed = false;
@@ -81,14 +82,16 @@ class MemberLoad {
         print_progress(elapsed);
         report_time = elapsed + 0.25;
       }
-      if (elapsed > GetFlag(FLAGS_max_duration) || (!is_offering && receipt_count_ == payments_.size())) break;
+      if (elapsed > GetFlag(FLAGS_max_duration) || (!is_offering && receipt_count_ == payments_.size()))
+        break;
     }
     print_progress(read_seconds() - start_time_);
     const size_t unanswered_count = payments_.size() - receipt_count_;
     clients_.clear();
-    fmt::print("{{\"unanswered_count\": {}, \"misordered_count\": {}, \"max_write_seconds\": {:.3f}, "
-               "\"max_read_seconds\": {:.3f}}}\n",
-               unanswered_count, count_misordered_transfers(), max_write_seconds_, max_read_seconds_);
+    fmt::print(
+        "{{\"unanswered_count\": {}, \"misordered_count\": {}, \"max_write_seconds\": {:.3f}, "
+        "\"max_read_seconds\": {:.3f}}}\n",
+        unanswered_count, count_misordered_transfers(), max_write_seconds_, max_read_seconds_);
   }
 
  private:
@@ -197,11 +200,11 @@ class MemberLoad {
 
   void print_progress(double elapsed) const {
     const double caller_seconds = read_seconds(CLOCK_THREAD_CPUTIME_ID);
-    fmt::print("{{\"seconds\": {:.3f}, \"transfers\": {}, \"calls\": {}, \"receipts\": {}, \"errors\": {}, "
-               "\"read_errors\": {}, \"library_cpu\": {:.3f}, \"caller_cpu\": {:.3f}}}\n",
-               elapsed, payments_.size(), call_count_, receipt_count_.load(), error_count_.load(),
-               read_error_count_.load(), read_seconds(CLOCK_PROCESS_CPUTIME_ID) - caller_seconds,
-               caller_seconds);
+    fmt::print(
+        "{{\"seconds\": {:.3f}, \"transfers\": {}, \"calls\": {}, \"receipts\": {}, \"errors\": {}, "
+        "\"read_errors\": {}, \"library_cpu\": {:.3f}, \"caller_cpu\": {:.3f}}}\n",
+        elapsed, payments_.size(), call_count_, receipt_count_.load(), error_count_.load(),
+        read_error_count_.load(), read_seconds(CLOCK_PROCESS_CPUTIME_ID) - caller_seconds, caller_seconds);
     static_cast<void>(std::fflush(stdout));
   }
 

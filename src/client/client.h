@@ -71,7 +71,7 @@ class Client {
                          ReplicaId replica = no_replica);
   BalanceAnswer get_balance(BalanceQuery query, ReplicaId replica = no_replica);
   // A second replica confirms `invalid` and `expired`, even with `replica`. Without `replica`, a query with
-  // created_at about a transfer that the context is submitting first waits briefly for its receipt.
+  // created_at or a UUID about a transfer that the context is submitting first waits briefly for its receipt.
   void get_status_async(StatusQuery query, Callback<TransferAnswer> callback, ReplicaId replica = no_replica);
   TransferAnswer get_status(StatusQuery query, ReplicaId replica = no_replica);
   // Reads one page of a member's feed. Repeating it with the page's next_cursor gives no gap and no repeat.

@@ -7,6 +7,9 @@
 namespace lemark {
 namespace {
 
+constexpr Duration open_poll_interval = std::chrono::microseconds(2500);
+constexpr int max_open_poll_burst_count = 16;
+
 void publish_receipt(OpenTransfers::ReceiptEvents& events, uint64_t call_id) {
   const std::lock_guard lock(events.mutex);
   events.call_ids.push_back(call_id);
@@ -26,7 +29,7 @@ TimePoint OpenTransfers::Handle::get_resend_time(TimePoint submission_time) cons
 }
 
 void OpenTransfers::Handle::set_content(Content content) {
-  const std::lock_guard lock(table_->get_shard(key_).mutex);
+  const std::lock_guard lock(entry_->shard->mutex);
   if (entry_->content) return;
   entry_->content = std::make_unique<const Content>(std::move(content));
   entry_->content_view = entry_->content.get();
@@ -43,10 +46,23 @@ const Receipt* OpenTransfers::Handle::find_content_receipt(std::string_view memb
   return entry_->receipt_match == ReceiptMatch::same ? receipt : nullptr;
 }
 
-void OpenTransfers::Handle::subscribe_to_receipt(std::shared_ptr<ReceiptEvents> events, uint64_t call_id) {
-  const std::lock_guard lock(table_->get_shard(key_).mutex);
-  if (entry_->has_receipt) return publish_receipt(*events, call_id);
-  entry_->subscribers.emplace_back(std::move(events), call_id);
+bool OpenTransfers::Handle::try_subscribe(const ReferenceKey& key, std::shared_ptr<ReceiptEvents> events,
+                                          uint64_t call_id) {
+  const std::lock_guard lock(entry_->shard->mutex);
+  if (!entry_->has_receipt && entry_->handle_count == entry_->subscriber_count + 1) return false;
+  auto& known_key = entry_->reference_key;
+  if (!known_key)
+    known_key =
+        std::make_unique<const ReferenceKey>(ReferenceKey{key.member, key.reference, entry_->created_at});
+  if (known_key->member != key.member || known_key->reference != key.reference) return false;
+  is_subscriber_ = true;
+  ++entry_->subscriber_count;
+  if (entry_->has_receipt) {
+    publish_receipt(*events, call_id);
+  } else {
+    entry_->subscribers.emplace_back(std::move(events), call_id);
+  }
+  return true;
 }
 
 bool OpenTransfers::Handle::is_in_flight() const {
@@ -57,44 +73,57 @@ const Receipt* OpenTransfers::Handle::find_receipt() const {
   return entry_ != nullptr && entry_->has_receipt ? &entry_->receipt.value() : nullptr;
 }
 
-void OpenTransfers::Handle::release_entry(const Receipt* receipt) {
+void OpenTransfers::Handle::release_entry(const Receipt* receipt, bool is_receipt_new) {
   if (entry_ == nullptr) return;
   Entry& entry = *std::exchange(entry_, nullptr);
   const bool had_request = std::exchange(has_request_, false);
-  Shard& shard = table_->get_shard(key_);
+  Shard& shard = *entry.shard;
   const std::lock_guard lock(shard.mutex);
+  if (std::exchange(is_subscriber_, false)) --entry.subscriber_count;
   if (--entry.handle_count == 0) {
-    shard.entries.erase(key_);
+    shard.entries.erase(uint64_t{entry.key});
     return;
   }
   if (receipt != nullptr && !entry.has_receipt) {
     entry.receipt = *receipt;
+    entry.is_receipt_new = is_receipt_new;
     entry.has_receipt = true;
-    for (const auto& [events, call_id] : std::exchange(entry.subscribers, {})) publish_receipt(*events, call_id);
+    for (const auto& [events, call_id] : std::exchange(entry.subscribers, {}))
+      publish_receipt(*events, call_id);
   }
   if (had_request) --entry.request_count;
 }
 
 uint64_t OpenTransfers::compute_key(std::string_view member, const PublicKey& public_key,
-                                    std::string_view reference, Timestamp created_at) {
-  return absl::HashOf(member, to_string_view(public_key), reference, created_at);
+                                    std::string_view reference) {
+  return absl::HashOf(member, to_string_view(public_key), reference);
 }
 
-OpenTransfers::Handle OpenTransfers::add_transfer(uint64_t key, const void* owner) {
+OpenTransfers::Handle OpenTransfers::add_transfer(uint64_t key, Timestamp created_at, const void* owner) {
   Shard& shard = get_shard(key);
   const std::lock_guard lock(shard.mutex);
-  Entry& entry = shard.entries[key];
-  if (entry.handle_count++ == 0) entry.owner = owner;
-  return {*this, key, entry};
+  std::unique_ptr<Entry>& entry = shard.entries[key];
+  if (!entry) entry.reset(new Entry{&shard, key, created_at, owner});
+  if (entry->created_at != created_at) return {};
+  ++entry->handle_count;
+  return Handle(*entry);
 }
 
-OpenTransfers::Handle OpenTransfers::find_transfer(uint64_t key) {
+OpenTransfers::Handle OpenTransfers::find_transfer(uint64_t key, std::optional<Timestamp> created_at) {
   Shard& shard = get_shard(key);
   const std::lock_guard lock(shard.mutex);
   const auto position = shard.entries.find(key);
-  if (position == shard.entries.end()) return {};
-  ++position->second.handle_count;
-  return {*this, key, position->second};
+  if (position == shard.entries.end() || (created_at && position->second->created_at != created_at))
+    return {};
+  ++position->second->handle_count;
+  return Handle(*position->second);
+}
+
+bool OpenTransfers::try_reserve_poll(TimePoint now) {
+  TimePoint time = next_poll_time_;
+  return time <= now &&
+         next_poll_time_.compare_exchange_strong(
+             time, std::max(time, now - max_open_poll_burst_count * open_poll_interval) + open_poll_interval);
 }
 
 }  // namespace lemark

@@ -1,9 +1,10 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <array>
 #include <atomic>
 #include <mutex>
-#include <unordered_map>
 
 #include "client/backoff.h"
 #include "client/types.h"
@@ -16,6 +17,7 @@ namespace lemark {
 // A key is only a hash, so the user of a receipt compares it with its own request.
 class OpenTransfers {
   struct Entry;
+  struct Shard;
 
  public:
   // What the copies of a transfer store once for all of them.
@@ -56,50 +58,61 @@ class OpenTransfers {
     void set_content(Content content);
     // Requires content. Returns find_receipt, if the ledger would answer `member`'s content with it.
     const Receipt* find_content_receipt(std::string_view member) const;
-    // Adds `call_id` to `events` once the transfer has a receipt, which may be now.
-    void subscribe_to_receipt(std::shared_ptr<ReceiptEvents> events, uint64_t call_id);
+    // Adds `call_id` to `events` once the transfer has a receipt, which may be now. Returns false instead if
+    // no call is left that could get one, or if an earlier subscriber has had another member or reference.
+    bool try_subscribe(const ReferenceKey& key, std::shared_ptr<ReceiptEvents> events, uint64_t call_id);
+    // Requires a subscription. The key of all subscribers, with the transfer's created_at.
+    const ReferenceKey& get_reference_key() const { return *entry_->reference_key; }
+    // Requires a receipt. Whether a call of the context has created its entry.
+    bool is_receipt_new() const { return entry_->is_receipt_new; }
     // The final receipt that another call has had, or null. It is valid until release_entry.
     const Receipt* find_receipt() const;
     // Empties the handle, and leaves `receipt` to the other calls unless it is null.
-    void release_entry(const Receipt* receipt);
+    void release_entry(const Receipt* receipt, bool is_receipt_new = false);
 
    private:
     friend class OpenTransfers;
-    Handle(OpenTransfers& table, uint64_t key, Entry& entry) : table_(&table), key_(key), entry_(&entry) {}
+    explicit Handle(Entry& entry) : entry_(&entry) {}
 
     friend void swap(Handle& left, Handle& right) noexcept {
-      std::swap(left.table_, right.table_);
-      std::swap(left.key_, right.key_);
       std::swap(left.entry_, right.entry_);
       std::swap(left.has_request_, right.has_request_);
+      std::swap(left.is_subscriber_, right.is_subscriber_);
     }
 
-    OpenTransfers* table_ = nullptr;
-    uint64_t key_ = 0;
     Entry* entry_ = nullptr;
     bool has_request_ = false;
+    bool is_subscriber_ = false;
   };
 
   // Clients share a transfer only if they have the same name and key.
   static uint64_t compute_key(std::string_view member, const PublicKey& public_key,
-                              std::string_view reference, Timestamp created_at);
+                              std::string_view reference);
 
   // Until then, no call could use an entry, so submissions add none: a context with one client that never
   // polls, as for a file, saves a microsecond per transfer.
   void enable_sharing() { is_enabled_.store(true, std::memory_order_relaxed); }
   bool is_enabled() const { return is_enabled_.load(std::memory_order_relaxed); }
 
-  Handle add_transfer(uint64_t key, const void* owner = nullptr);
-  // Returns an empty handle unless the transfer has another.
-  Handle find_transfer(uint64_t key);
+  // These two return an empty handle if the reference is open with another created_at.
+  Handle add_transfer(uint64_t key, Timestamp created_at = 0, const void* owner = nullptr);
+  // Also unless the transfer has another handle.
+  Handle find_transfer(uint64_t key, std::optional<Timestamp> created_at);
+  // Limits the rate at which the context's clients together send polls of open transfers.
+  bool try_reserve_poll(TimePoint now);
 
  private:
   enum class ReceiptMatch : uint8_t { unknown, same, different };
   struct Entry {
+    Shard* shard = nullptr;
+    uint64_t key = 0;
+    Timestamp created_at = 0;
     const void* owner = nullptr;
-    // The shard's mutex guards these three.
-    size_t handle_count = 0;
+    // The shard's mutex guards the next five.
+    uint32_t handle_count = 0;
+    uint32_t subscriber_count = 0;  // Of those handles.
     std::unique_ptr<const Content> content;
+    std::unique_ptr<const ReferenceKey> reference_key;
     std::vector<std::pair<std::shared_ptr<ReceiptEvents>, uint64_t>> subscribers;
     std::atomic<const Content*> content_view = nullptr;
     // Of the latest request.
@@ -108,16 +121,19 @@ class OpenTransfers {
     std::atomic<uint32_t> request_count = 0;
     std::atomic<bool> has_receipt = false;
     std::atomic<ReceiptMatch> receipt_match = ReceiptMatch::unknown;  // With `content`.
-    std::optional<Receipt> receipt;                                   // Constant once has_receipt is set.
+    // These two are constant once has_receipt is set.
+    bool is_receipt_new = false;
+    std::optional<Receipt> receipt;
   };
   struct alignas(64) Shard {
     std::mutex mutex;
-    std::unordered_map<uint64_t, Entry> entries;
+    absl::flat_hash_map<uint64_t, std::unique_ptr<Entry>> entries;
   };
 
   Shard& get_shard(uint64_t key) { return shards_[key % shards_.size()]; }
 
   std::atomic<bool> is_enabled_ = false;
+  std::atomic<TimePoint> next_poll_time_;
   std::array<Shard, 16> shards_;
 };
 

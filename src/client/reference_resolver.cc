@@ -75,7 +75,8 @@ void ReferenceResolver::submit_transfer(const TransferRequest& transfer, Callbac
   if (!is_normalized_reference(transfer.reference))
     normalized.emplace(transfer).reference = normalize_reference(transfer.reference);
   const TransferRequest& request = normalized ? *normalized : transfer;
-  if (!link && submitter_.try_submit_copy(request, create_condition(request, /*has_created_at=*/true), callback))
+  if (!link &&
+      submitter_.try_submit_copy(request, create_condition(request, /*has_created_at=*/true), callback))
     return;
   merger_.submit_transfer(request, std::move(callback), std::move(link));
 }
@@ -106,11 +107,13 @@ void ReferenceResolver::send_transfer(const TransferRequest& transfer, Call call
   const TransferCondition condition = create_condition(transfer, call.has_created_at);
   const TimePoint deadline = call.deadline;
   CallRelations relations = call.relations;
-  submitter_.submit_transfer(transfer.get_view(), condition, create_resolving_callback(transfer, std::move(call)),
-                             deadline, std::move(relations));
+  submitter_.submit_transfer(transfer.get_view(), condition,
+                             create_resolving_callback(transfer, std::move(call)), deadline,
+                             std::move(relations));
 }
 
-Callback<TransferAnswer> ReferenceResolver::create_resolving_callback(const TransferRequest& transfer, Call call) {
+Callback<TransferAnswer> ReferenceResolver::create_resolving_callback(const TransferRequest& transfer,
+                                                                      Call call) {
   if (is_resolved_by_caller(transfer.condition)) return std::move(call.callback);
   return [this, call = std::move(call)](Result<TransferAnswer> result) mutable {
     const auto* answer = std::get_if<TransferAnswer>(&result);

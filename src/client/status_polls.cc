@@ -1,26 +1,39 @@
 #include "client/status_polls.h"
 
 #include "api/reference.h"
+#include "client/receipt_validity_cache.h"
 
 namespace lemark {
 namespace {
 
 constexpr Duration poll_check_period = std::chrono::milliseconds(5);
 
+// Whether a replica would answer the poll with the receipt of `transfer`, which is `leaf`.
+bool is_poll_answer(const Leaf& leaf, const OpenTransfers::Handle& transfer, bool has_created_at) {
+  const ReferenceKey& key = transfer.get_reference_key();
+  const auto& body = std::get<TransferBody>(leaf.body);
+  // Before format version 4, a UUID can have had several uses, of which a replay need not be the latest.
+  return body.fields.member == key.member && body.fields.reference == key.reference &&
+         body.fields.created_at == key.created_at && body.result.outcome != Outcome::duplicate &&
+         (has_created_at || transfer.is_receipt_new());
+}
+
 }  // namespace
 
 OpenTransfers::Handle StatusPolls::find_transfer(const StatusQuery& query) {
   const auto* key = std::get_if<ReferenceKey>(&query.key);
-  if (key == nullptr || !key->created_at || key->created_day || query.first_use ||
-      key->member != connections_.get_name() || !connections_.get_options().shares_requests) {
+  if (key == nullptr || (!key->created_at && !is_uuid(key->reference)) || key->created_day ||
+      query.first_use || key->member != connections_.get_name() ||
+      !connections_.get_options().shares_requests) {
     return {};
   }
   ClientContext& context = connections_.get_context();
   if (query.min_commit_index > 0 && query.min_commit_index > context.get_commit_index()) return {};
   OpenTransfers& transfers = context.get_open_transfers();
   if (!transfers.is_enabled()) transfers.enable_sharing();
-  return transfers.find_transfer(OpenTransfers::compute_key(
-      key->member, connections_.get_key().get_public_key(), key->reference, *key->created_at));
+  return transfers.find_transfer(
+      OpenTransfers::compute_key(key->member, connections_.get_key().get_public_key(), key->reference),
+      key->created_at);
 }
 
 void StatusPolls::read_status(StatusQuery query, Callback<TransferAnswer> callback) {
@@ -32,44 +45,38 @@ void StatusPolls::read_status(StatusQuery query, Callback<TransferAnswer> callba
                              fmt::format("the client has {} unanswered reads", max_read_count));
     return callback(error);
   }
-  auto request = std::make_unique<Request>(Request{std::move(query), std::move(callback)});
-  const std::lock_guard lock(mutex_);
-  new_polls_.push_back({std::move(request), std::move(transfer), Clock::now()});
+  const auto& key = std::get<ReferenceKey>(query.key);
+  std::unique_lock lock(mutex_);
+  if (!transfer.try_subscribe(key, receipt_events_, next_poll_id_)) {
+    lock.unlock();
+    --poll_count_;
+    return reader_.read_status(std::move(query), {}, std::move(callback));
+  }
+  ++next_poll_id_;
+  new_polls_.push_back({std::move(callback), std::move(transfer), Clock::now(), query.min_commit_index,
+                        key.created_at.has_value(), query.include_receipt});
   if (!std::exchange(is_check_scheduled_, true))
     connections_.get_executor().post_task([this] { check_polls(); });
 }
 
 void StatusPolls::check_polls() noexcept {
-  std::unique_lock lock(mutex_);
-  std::vector<Poll> new_polls = std::exchange(new_polls_, {});
-  lock.unlock();
-  for (Poll& poll : new_polls) {
-    poll.transfer.subscribe_to_receipt(receipt_events_, first_poll_id_ + polls_.size());
-    polls_.push_back(std::move(poll));
-  }
+  // In this order, each event has its poll.
   std::unique_lock events_lock(receipt_events_->mutex);
   const std::vector<uint64_t> answered_ids = std::exchange(receipt_events_->call_ids, {});
   events_lock.unlock();
-  for (const uint64_t poll_id : answered_ids) {
-    if (Poll* poll = find_poll(poll_id)) answer_poll(std::exchange(*poll, {}));
-  }
+  std::unique_lock lock(mutex_);
+  std::vector<Poll> new_polls = std::exchange(new_polls_, {});
+  lock.unlock();
+  std::ranges::move(new_polls, std::back_inserter(polls_));
+  if (!answered_ids.empty()) answer_polls(answered_ids);
   const TimePoint now = Clock::now();
-  const Duration timeout = connections_.get_options().timeout;
-  for (; !polls_.empty() &&
-         (!polls_.front().request || connections_.is_closed() || now >= polls_.front().start_time + timeout);
-       polls_.pop_front(), ++first_poll_id_) {
-    if (!polls_.front().request) continue;
-    static const Error error(ErrorCode::unavailable,
-                             "timed out; the submission of the transfer has had no receipt");
-    --poll_count_;
-    polls_.front().request->callback(connections_.is_closed() ? Connections::create_closed_error() : error);
-  }
+  fail_overdue_polls(now);
   while (!overdue_ids_.empty() && overdue_ids_.front() < first_poll_id_) overdue_ids_.pop_front();
   for (first_recent_id_ = std::max(first_recent_id_, first_poll_id_);
        first_recent_id_ < first_poll_id_ + polls_.size(); ++first_recent_id_) {
     const Poll* poll = find_poll(first_recent_id_);
     if (poll == nullptr) continue;
-    if (now - poll->start_time < std::min(min_wait_duration, timeout / 4)) break;
+    if (now - poll->start_time < std::min(min_wait_duration, connections_.get_options().timeout / 4)) break;
     overdue_ids_.push_back(first_recent_id_);
   }
   start_reads();
@@ -83,27 +90,41 @@ void StatusPolls::check_polls() noexcept {
 StatusPolls::Poll* StatusPolls::find_poll(uint64_t poll_id) {
   if (poll_id < first_poll_id_) return nullptr;
   Poll& poll = polls_[poll_id - first_poll_id_];
-  return poll.request ? &poll : nullptr;
+  return poll.callback ? &poll : nullptr;
 }
 
-void StatusPolls::answer_poll(Poll poll) {
-  --poll_count_;
-  const Receipt* receipt = poll.transfer.find_receipt();
-  const auto& key = std::get<ReferenceKey>(poll.request->query.key);
-  const Leaf leaf = receipt->get_leaf();
-  const auto& transfer = std::get<TransferBody>(leaf.body);
-  const TransferFields& fields = transfer.fields;
+void StatusPolls::answer_polls(const std::vector<uint64_t>& poll_ids) {
   ClientContext& context = connections_.get_context();
-  if (fields.member != key.member || fields.reference != key.reference ||
-      fields.created_at != key.created_at || transfer.result.outcome == Outcome::duplicate ||
-      !context.is_receipt_valid(*receipt)) {
-    return start_read(std::move(poll), /*is_limited=*/false);
+  const LogIndex commit_index = context.get_commit_index();
+  ReceiptValidityCache validity(context);
+  for (const uint64_t poll_id : poll_ids) {
+    Poll* stored_poll = find_poll(poll_id);
+    if (stored_poll == nullptr) continue;
+    Poll poll = std::exchange(*stored_poll, {});
+    --poll_count_;
+    const Receipt& receipt = *poll.transfer.find_receipt();
+    const Leaf leaf = receipt.get_leaf();
+    if (!is_poll_answer(leaf, poll.transfer, poll.has_created_at) || !validity.is_receipt_valid(receipt)) {
+      start_read(std::move(poll), /*is_limited=*/false);
+      continue;
+    }
+    poll.callback(TransferAnswer{.status = TransferStatus::committed,
+                                 .id = leaf.id,
+                                 .receipt = poll.include_receipt ? std::optional(receipt) : std::nullopt,
+                                 .commit_index = commit_index});
   }
-  poll.request->callback(
-      TransferAnswer{.status = TransferStatus::committed,
-                     .id = leaf.id,
-                     .receipt = poll.request->query.include_receipt ? std::optional(*receipt) : std::nullopt,
-                     .commit_index = context.get_commit_index()});
+}
+
+void StatusPolls::fail_overdue_polls(TimePoint now) {
+  static const Error error(ErrorCode::unavailable,
+                           "timed out; the submission of the transfer has had no receipt");
+  for (; !polls_.empty(); polls_.pop_front(), ++first_poll_id_) {
+    const Poll& poll = polls_.front();
+    if (!poll.callback) continue;
+    if (!connections_.is_closed() && now < poll.start_time + connections_.get_options().timeout) return;
+    --poll_count_;
+    poll.callback(connections_.is_closed() ? Connections::create_closed_error() : error);
+  }
 }
 
 // The latest goes first, since the earliest may have no time left for a read.
@@ -112,7 +133,10 @@ void StatusPolls::start_reads() {
   for (; running_read_count_ < max_running_read_count && !overdue_ids_.empty(); overdue_ids_.pop_back()) {
     Poll* poll = find_poll(overdue_ids_.back());
     if (poll == nullptr) continue;
-    if (Clock::now() - poll->start_time >= max_age) return;
+    const TimePoint now = Clock::now();
+    if (now - poll->start_time >= max_age ||
+        !connections_.get_context().get_open_transfers().try_reserve_poll(now))
+      return;
     --poll_count_;
     start_read(std::exchange(*poll, {}), /*is_limited=*/true);
   }
@@ -121,8 +145,7 @@ void StatusPolls::start_reads() {
 void StatusPolls::start_read(Poll poll, bool is_limited) {
   if (is_limited) {
     ++running_read_count_;
-    poll.request->callback = [this,
-                              callback = std::move(poll.request->callback)](Result<TransferAnswer> result) {
+    poll.callback = [this, callback = std::move(poll.callback)](Result<TransferAnswer> result) {
       connections_.get_executor().post_task([this] {
         --running_read_count_;
         start_reads();
@@ -130,9 +153,13 @@ void StatusPolls::start_read(Poll poll, bool is_limited) {
       callback(std::move(result));
     };
   }
-  reader_.read_status(std::move(poll.request->query),
+  ReferenceKey key = poll.transfer.get_reference_key();
+  if (!poll.has_created_at) key.created_at.reset();
+  reader_.read_status({.key = std::move(key),
+                       .include_receipt = poll.include_receipt,
+                       .min_commit_index = poll.min_commit_index},
                       {.deadline = poll.start_time + connections_.get_options().timeout},
-                      std::move(poll.request->callback));
+                      std::move(poll.callback));
 }
 
 }  // namespace lemark

@@ -9,7 +9,8 @@ namespace lemark {
 
 // Joins the status queries about a transfer that the context is submitting to that submission, whose receipt
 // answers them. Members poll most when answers are slow, and a replica could only answer `unknown` or
-// `pending`. A query that has waited for min_wait_duration is sent after all, but only a few at a time.
+// `pending`. A query that has waited for min_wait_duration is sent after all, but only a few at a time,
+// and at a limited rate for the whole context.
 class StatusPolls {
  public:
   static constexpr Duration min_wait_duration = std::chrono::milliseconds(250);
@@ -21,14 +22,14 @@ class StatusPolls {
   void read_status(StatusQuery query, Callback<TransferAnswer> callback);
 
  private:
-  struct Request {
-    StatusQuery query;
-    Callback<TransferAnswer> callback;
-  };
+  // A backlog has dozens for each transfer, so they share the transfer's key, and allocate nothing.
   struct Poll {
-    std::unique_ptr<Request> request;  // Null once it is answered or sent.
+    Callback<TransferAnswer> callback;  // Null once it is answered or sent.
     OpenTransfers::Handle transfer;
     TimePoint start_time;
+    LogIndex min_commit_index = 0;
+    bool has_created_at = false;
+    bool include_receipt = false;
   };
 
   OpenTransfers::Handle find_transfer(const StatusQuery& query);
@@ -36,7 +37,9 @@ class StatusPolls {
   void check_polls() noexcept;
   // Returns null if the poll is answered or sent.
   Poll* find_poll(uint64_t poll_id);
-  void answer_poll(Poll poll);
+  // Their transfers have receipts.
+  void answer_polls(const std::vector<uint64_t>& poll_ids);
+  void fail_overdue_polls(TimePoint now);
   void start_reads();
   void start_read(Poll poll, bool is_limited);
 
@@ -45,8 +48,9 @@ class StatusPolls {
   std::atomic<size_t> poll_count_ = 0;
   const std::shared_ptr<OpenTransfers::ReceiptEvents> receipt_events_ =
       std::make_shared<OpenTransfers::ReceiptEvents>();
-  std::mutex mutex_;  // Guards the next two.
+  std::mutex mutex_;  // Guards the next three.
   std::vector<Poll> new_polls_;
+  uint64_t next_poll_id_ = 0;
   bool is_check_scheduled_ = false;
   std::deque<Poll> polls_;  // In the order of start_time, with consecutive IDs.
   uint64_t first_poll_id_ = 0;

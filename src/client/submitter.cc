@@ -77,7 +77,8 @@ void Submitter::submit_transfer(const Transfer& transfer, const TransferConditio
   TransferCall call{std::move(callback), std::move(relations)};
   OpenTransfers& transfers = connections_.get_context().get_open_transfers();
   if (options_.shares_requests && transfers.is_enabled())
-    call.transfer = transfers.add_transfer(compute_transfer_key(transfer.reference, transfer.created_at), this);
+    call.transfer =
+        transfers.add_transfer(compute_transfer_key(transfer.reference), transfer.created_at, this);
   const Result<bool> needs_wakeup = queue_.push_transfer(transfer, condition, call, deadline);
   if (const auto* error = std::get_if<Error>(&needs_wakeup)) {
     call.relations.link.record_failure(*error);
@@ -115,7 +116,8 @@ void Submitter::advance_state() {
 
 void Submitter::request_time_slice() {
   if (std::exchange(has_requested_slice_, true)) return;
-  SendScheduler::add_task(connections_.get_executor(), [this](TimePoint end_time) { run_time_slice(end_time); });
+  SendScheduler::add_task(connections_.get_executor(),
+                          [this](TimePoint end_time) { run_time_slice(end_time); });
 }
 
 void Submitter::run_time_slice(TimePoint end_time) {
@@ -206,7 +208,8 @@ bool Submitter::is_in_flight(BatchMap::const_iterator position) const {
 
 void Submitter::abandon_batch(BatchMap::iterator position, const Error& error, TimePoint time) {
   auto& [batch_id, batch] = *position;
-  if (const auto deadline = extend_requests(batch.calls, error, time)) return set_deadline(position, *deadline);
+  if (const auto deadline = extend_requests(batch.calls, error, time))
+    return set_deadline(position, *deadline);
   if (is_in_flight(position) && !batch.is_confirming && stream_.is_ready() && options_.shares_requests)
     abandoned_requests_.add_request(batch_id, batch.signed_batch, batch.calls, time + options_.timeout);
   if (resend_ids_.contains(batch_id) && options_.uses_congestion_control) order_.record_lost_batch(batch_id);
@@ -235,7 +238,8 @@ void Submitter::set_retry_time(BatchMap::iterator position, TimePoint retry_time
 
 void Submitter::index_unordered_batch(BatchMap::iterator position) {
   const auto& [batch_id, batch] = *position;
-  if (batch.builder && !order_.contains_batch(batch_id)) unordered_retry_times_.emplace(batch.retry_time, batch_id);
+  if (batch.builder && !order_.contains_batch(batch_id))
+    unordered_retry_times_.emplace(batch.retry_time, batch_id);
 }
 
 bool Submitter::has_expired(const Batch& batch) const {
@@ -301,7 +305,8 @@ void Submitter::send_waiting_transfers(TimePoint now) {
     const auto position = add_batch(std::move(*queued));
     pacer_.record_batch(position->second.calls.size(),
                         std::chrono::ceil<Duration>(now - std::exchange(last_batch_time_, now)));
-    has_expired(position->second) ? index_unordered_batch(position) : order_.add_waiting_batch(position->first);
+    has_expired(position->second) ? index_unordered_batch(position)
+                                  : order_.add_waiting_batch(position->first);
     if (!try_start_attempt(position, now)) return;
   }
 }

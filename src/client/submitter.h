@@ -26,8 +26,8 @@ namespace lemark {
 // each takes whatever is waiting: batches grow with the load. An external key signs one batch at a time, so
 // they also grow with its latency.
 //
-// No step costs more than O(log n) for each batch or call that it changes, where n is the backlog. Signing and
-// sending run in the time slices of the SendScheduler.
+// No step costs more than O(log n) for each batch or call that it changes, where n is the backlog. Signing
+// and sending run in the time slices of the SendScheduler.
 //
 // A refusal for overload pauses the whole stream. The refused attempts are then sent again, unchanged and in
 // order, before any other.
@@ -91,7 +91,7 @@ class Submitter {
     std::map<uint32_t, std::optional<SkipReason>> reasons;  // By offset. Nothing stands for `expired`.
   };
 
-  uint64_t compute_transfer_key(std::string_view reference, Timestamp created_at) const;
+  uint64_t compute_transfer_key(std::string_view reference) const;
   void advance_state();
   void request_time_slice();
   void run_time_slice(TimePoint end_time);
@@ -189,9 +189,9 @@ class Submitter {
   ExpiryProbe expiry_probe_;
   OriginStream stream_;
   SendWindow window_{options_.uses_congestion_control};
-  BatchMap batches_;               // By request ID.
-  std::set<uint64_t> resend_ids_;  // Their signed attempts are not in flight on the current stream.
-  TimeIndex deadlines_;            // Of all batches.
+  BatchMap batches_;                 // By request ID.
+  std::set<uint64_t> resend_ids_;    // Their signed attempts are not in flight on the current stream.
+  TimeIndex deadlines_;              // Of all batches.
   TimeIndex unordered_retry_times_;  // Of the batches that have `builder`, and are not in order_.
   // At most the max_created_at of each batch in order_.
   Timestamp min_created_at_ = std::numeric_limits<Timestamp>::max();

@@ -190,7 +190,8 @@ void Submitter::deliver_receipts(BatchMap::iterator position, ReceiptRun run, Sk
     } else if (!batch.calls[batch_offset].is_answered()) {
       const bool is_replay = batch.attempts->resolve_replay(leaf);
       if (!is_replay) {
-        for (const uint64_t id : order_.remove_executed_batches(batch_id)) index_unordered_batch(batches_.find(id));
+        for (const uint64_t id : order_.remove_executed_batches(batch_id))
+          index_unordered_batch(batches_.find(id));
       }
       if (!is_replay && offset == 0) expiry_horizon_.record_receipt(receipt);
       TransferAnswer answer{TransferStatus::committed, leaf.id, std::move(receipt), is_replay};

@@ -1,6 +1,7 @@
 // The part of Submitter that answers a call with another client's receipt, or lets it wait for one.
 
 #include "client/original_transfer.h"
+#include "client/receipt_validity_cache.h"
 #include "client/submitter.h"
 
 namespace lemark {
@@ -21,9 +22,9 @@ void deliver_copy_result(TransferCopy& copy, Result<TransferAnswer> result) noex
 
 }  // namespace
 
-uint64_t Submitter::compute_transfer_key(std::string_view reference, Timestamp created_at) const {
-  return OpenTransfers::compute_key(connections_.get_name(), connections_.get_key().get_public_key(), reference,
-                                    created_at);
+uint64_t Submitter::compute_transfer_key(std::string_view reference) const {
+  return OpenTransfers::compute_key(connections_.get_name(), connections_.get_key().get_public_key(),
+                                    reference);
 }
 
 bool Submitter::try_submit_copy(const TransferRequest& transfer, const TransferCondition& condition,
@@ -31,7 +32,7 @@ bool Submitter::try_submit_copy(const TransferRequest& transfer, const TransferC
   OpenTransfers& transfers = connections_.get_context().get_open_transfers();
   if (!options_.shares_requests || !transfers.is_enabled() || !callback) return false;
   OpenTransfers::Handle handle =
-      transfers.find_transfer(compute_transfer_key(transfer.reference, transfer.created_at));
+      transfers.find_transfer(compute_transfer_key(transfer.reference), transfer.created_at);
   if (!handle || handle.get_owner() == this) return false;
   if (handle.find_content() == nullptr) {
     if (!describe_failure([&] { validate_transfer(transfer.get_view(), condition); }).empty()) return false;
@@ -100,7 +101,8 @@ void Submitter::deliver_answered_copies() {
 void Submitter::encode_copies(std::vector<TransferCopy> copies) {
   deliver_shared_receipts(copies);
   for (TransferCopy& copy : copies) {
-    copy.callback = wrap_callback_(copy.transfer.find_content()->request, std::move(copy.callback), copy.deadline);
+    copy.callback =
+        wrap_callback_(copy.transfer.find_content()->request, std::move(copy.callback), copy.deadline);
   }
   queue_.insert_copies(std::move(copies));
 }
@@ -120,14 +122,10 @@ bool Submitter::fail_copies(TimePoint time, const std::function<Error()>& create
 }
 
 void Submitter::deliver_shared_receipts(std::vector<TransferCopy>& copies) {
-  std::shared_ptr<const CommitCertificate> valid_certificate;
+  ReceiptValidityCache validity(connections_.get_context());
   for (TransferCopy& copy : copies) {
     const Receipt* receipt = copy.transfer.find_content_receipt(connections_.get_name());
-    if (receipt == nullptr) continue;
-    if (const auto& certificate = receipt->get_range().receipts.certificate; certificate != valid_certificate) {
-      if (!connections_.get_context().is_receipt_valid(*receipt)) continue;
-      valid_certificate = certificate;
-    }
+    if (receipt == nullptr || !validity.is_receipt_valid(*receipt)) continue;
     deliver_copy_result(copy, create_shared_answer(*receipt));
   }
   // A client without a request of its own has no reason to suspect its origin.

@@ -35,7 +35,8 @@ void TransferMerger::add_call(const TransferRequest& transfer, Callback<Transfer
   const auto [position, is_first] = entries_.try_emplace(key);
   Entry& entry = position->second;
   if (!is_first && !entry.is_failing && repetition_bytes_ < connections_.get_options().max_queue_bytes) {
-    Repetition repetition{nullptr, std::move(callback), deadline, precedes_request, repetition_overhead_bytes};
+    Repetition repetition{nullptr, std::move(callback), deadline, precedes_request,
+                          repetition_overhead_bytes};
     if (!entry.repetitions.empty() && *entry.repetitions.back().transfer == transfer) {
       repetition.transfer = entry.repetitions.back().transfer;
     } else {

@@ -28,7 +28,7 @@ void TransferCall::deliver_result(Result<TransferAnswer> result) noexcept {
   if (is_answered()) return;
   const auto* answer = std::get_if<TransferAnswer>(&result);
   const bool is_final = answer != nullptr && answer->receipt && !answer->is_open();
-  transfer.release_entry(is_final ? &*answer->receipt : nullptr);
+  transfer.release_entry(is_final ? &*answer->receipt : nullptr, is_final && !answer->is_replay);
   take_callback()(std::move(result));
 }
 

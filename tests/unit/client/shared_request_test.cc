@@ -59,6 +59,98 @@ TEST_F(SharedRequestTest, CopyOfAnotherClientIsNotSentAndPrecedesItsSuccessor) {
   EXPECT_THAT(list_sent_references(), testing::UnorderedElementsAre("a", "b", "c"));
 }
 
+TEST_F(SharedRequestTest, BacklogWithCopiesOnEveryClientKeepsTheOrderOfEach) {
+  constexpr size_t transfer_count = 300;
+  const auto third_client = cluster_.create_client({.max_batch_size = 1});
+  std::vector<std::future<Result<TransferAnswer>>> originals;
+  std::map<Client*, std::vector<std::future<Result<TransferAnswer>>>> calls;
+  for (size_t index = 0; index < transfer_count; ++index) {
+    const TransferRequest transfer = make_transfer(fmt::format("original-{}", index));
+    originals.push_back(start_transfer(*first_client_, transfer));
+    for (Client* client : {second_client_.get(), third_client.get()}) {
+      calls[client].push_back(start_transfer(*client, transfer));
+      calls[client].push_back(
+          start_transfer(*client, make_transfer(fmt::format("{}-{}", fmt::ptr(client), index))));
+    }
+  }
+  resume_ledger();
+  std::vector<TransferAnswer> original_answers;
+  std::ranges::transform(originals, std::back_inserter(original_answers), get_answer);
+  for (auto& [client, futures] : calls) {
+    LogIndex max_index = 0;
+    for (size_t index = 0; index < transfer_count; ++index) {
+      const LogIndex copy_index = get_answer(futures[2 * index]).id.value().index;
+      EXPECT_EQ(copy_index, original_answers[index].id.value().index);
+      const LogIndex successor_index = get_answer(futures[2 * index + 1]).id.value().index;
+      EXPECT_GT(successor_index, std::max(max_index, copy_index));
+      max_index = successor_index;
+    }
+  }
+}
+
+TEST_F(SharedRequestTest, CopiesAreSentAtTheirPositionsAfterTheirOriginalsHaveFailed) {
+  const auto client = cluster_.create_client({.max_batch_size = 3});
+  std::vector<std::string> references;
+  std::vector<std::future<Result<TransferAnswer>>> futures;
+  for (size_t index = 0; index < 600; ++index) {
+    const TransferRequest transfer = make_transfer(references.emplace_back(fmt::format("r{}", index)));
+    if (index % 7 > 1 && index < 100) start_transfer(*first_client_, transfer);
+    if (index >= 100 && index < 590) start_transfer(*second_client_, transfer);
+    futures.push_back(start_transfer(*client, transfer));
+  }
+  first_client_.reset();
+  second_client_.reset();
+  resume_ledger();
+  LogIndex previous_index = 0;
+  for (auto& future : futures) {
+    const TransferAnswer answer = get_answer(future);
+    EXPECT_FALSE(answer.is_replay);
+    EXPECT_LT(std::exchange(previous_index, answer.id.value().index), answer.id.value().index);
+  }
+  for (const SharedBatch& batch : cluster_.list_batches()) EXPECT_LE(batch->items.size(), 3);
+}
+
+TEST_F(SharedRequestTest, CopiesDoNotCountWithTheirPayloads) {
+  TransferRequest transfer = transfer_;
+  transfer.payload.assign(10'000, 'x');
+  const auto client = cluster_.create_client({.max_queue_bytes = 25'000});
+  auto original = start_transfer(*first_client_, transfer);
+  std::vector<std::future<Result<TransferAnswer>>> copies(100);
+  for (auto& copy : copies) copy = start_transfer(*client, transfer);
+  resume_ledger();
+  const TransferAnswer answer = get_answer(original);
+  for (auto& copy : copies) EXPECT_EQ(get_answer(copy).id, answer.id);
+}
+
+TEST_F(SharedRequestTest, CopyTimesOutAndDestructorAnswersCopies) {
+  const auto client = cluster_.create_client({.timeout = 100ms});
+  auto original = start_transfer(*first_client_, transfer_);
+  auto closed_copy = start_transfer(*second_client_, transfer_);
+  second_client_.reset();
+  EXPECT_EQ(std::get<Error>(closed_copy.get()).get_code(), ErrorCode::unavailable);
+  EXPECT_EQ(std::get<Error>(start_transfer(*client, transfer_).get()).get_code(), ErrorCode::unavailable);
+}
+
+TEST(OpenTransfersTest, TimeInTheQueueDoesNotCountForTheResendTime) {
+  const TimePoint start(1s);
+  OpenTransfers table;
+  OpenTransfers::Handle original = table.add_transfer(1);
+  const OpenTransfers::Handle copy = table.find_transfer(1, std::nullopt);
+  original.record_request(start, start + 10s);
+  EXPECT_EQ(copy.get_resend_time(start + 300ms), start + 10'300ms);
+}
+
+TEST(OpenTransfersTest, PollsDoNotWaitForOneAnother) {
+  OpenTransfers table;
+  const auto events = std::make_shared<OpenTransfers::ReceiptEvents>();
+  const ReferenceKey key{"bank01", "a"};
+  OpenTransfers::Handle submission = table.add_transfer(1);
+  OpenTransfers::Handle poll = table.find_transfer(1, std::nullopt);
+  EXPECT_TRUE(poll.try_subscribe(key, events, 0));
+  submission = {};
+  EXPECT_FALSE(table.find_transfer(1, std::nullopt).try_subscribe(key, events, 1));
+}
+
 TEST_F(SharedRequestTest, TransferWithOtherContentIsSentAndRejected) {
   TransferRequest different = transfer_;
   different.payload = "other";

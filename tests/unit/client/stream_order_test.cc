@@ -36,7 +36,8 @@ TEST(StreamOrderTest, NoSignedAttemptOvertakesAnEarlierBatch) {
         if (order.contains_batch(id)) order.add_waiting_batch(id);
       } else if (!unexecuted_ids.contains(id)) {
         if (is_in_order) last_sequence = position.sequence;
-        executed_ids.contains(id) ? static_cast<void>(order.remove_executed_batches(id)) : order.remove_batch(id);
+        executed_ids.contains(id) ? static_cast<void>(order.remove_executed_batches(id))
+                                  : order.remove_batch(id);
       } else if (is_in_order) {
         ASSERT_EQ(id, *unexecuted_ids.begin()) << "seed " << seed;
         executed_ids.insert(unexecuted_ids.extract(id));
