@@ -37,11 +37,12 @@ def run_members(cluster: Cluster, options: argparse.Namespace, outage_seconds: f
     outputs = [process.stdout for process in processes if process.stdout is not None]
     first_lines = [output.readline() for output in outputs]
     with ThreadPoolExecutor(len(outputs)) as executor:
-        other_lines = executor.map(list, outputs)
+        other_lines = executor.map(lambda output: output.readlines(), outputs)
         if outage_seconds > 0:
             time.sleep(1)
             pause_replicas(process_ids, outage_seconds)
-        reports = [[json.loads(line) for line in [first, *lines]] for first, lines in zip(first_lines, other_lines)]
+        reports = [[json.loads(line) for line in [first, *lines]]
+                   for first, lines in zip(first_lines, other_lines)]
     if any([process.wait() for process in processes]):
         raise RuntimeError(f"{options.program} failed")
     return reports
@@ -75,7 +76,8 @@ def measure_backlog(options: argparse.Namespace) -> Report:
                               burst_duration=options.duration, max_duration=options.duration + 2 * options.recovery)
     if options.verbose:
         print(*reports[0][:-1:4], sep="\n", file=sys.stderr)
-    drains = [measure_drain(lines[:-1], options.duration + 1 if is_outage else 0, rate / 2) for lines in reports]
+    start_seconds = options.duration + 1 if is_outage else 0
+    drains = [measure_drain(lines[:-1], start_seconds, rate / 2) for lines in reports]
     drain_rate, drain_cpu_us = summarize_drains(drains)
     summaries = [lines[-2] | lines[-1] for lines in reports]
     if any(summary["misordered_count"] for summary in summaries):
@@ -90,9 +92,10 @@ def measure_backlog(options: argparse.Namespace) -> Report:
 
 def main() -> None:
     parser = create_parser(__doc__, 10)
-    parser.add_argument("fault", choices=("outage", "burst"), help="paused replicas, or three times the peak rate")
-    parser.add_argument("--load", type=float, default=0.35, help="the usual load, as a fraction of the peak rate")
-    parser.add_argument("--recovery", type=float, default=12, help="seconds of the usual load after the fault")
+    parser.add_argument("fault", choices=("outage", "burst"),
+                        help="paused replicas, or three times the peak rate")
+    parser.add_argument("--load", type=float, default=0.35, help="the usual fraction of the peak rate")
+    parser.add_argument("--recovery", type=float, default=12, help="seconds of load after the fault")
     parser.add_argument("--processes", type=int, default=1, help="each has one context")
     parser.add_argument("--members", type=int, default=1, help="the processes take them in turn")
     parser.add_argument("--max-unanswered", type=int, default=2000, help="in the run for the peak rate")

@@ -1,5 +1,7 @@
 #include "client/send_scheduler.h"
 
+#include <utility>
+
 namespace lemark {
 
 void SendScheduler::add_task(Executor& executor, Task task) {
