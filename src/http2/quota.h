@@ -3,6 +3,7 @@
 #include <atomic>
 #include <chrono>
 #include <mutex>
+#include <optional>
 
 #include "common/types.h"
 
@@ -16,11 +17,19 @@ class RateLimiter {
 
   // Reserves `event_count` events, and returns how long the caller must wait before them.
   Duration reserve_events(uint64_t event_count, std::chrono::steady_clock::time_point now) {
+    return try_reserve_events(event_count, now, Duration::max()).value();
+  }
+
+  // The same, but reserves nothing if the wait would exceed `max_delay`.
+  std::optional<Duration> try_reserve_events(uint64_t event_count, std::chrono::steady_clock::time_point now,
+                                             Duration max_delay) {
     const std::scoped_lock lock(mutex_);
     const auto start_time = std::max(next_event_time_, now - burst_duration);
+    const Duration delay = std::max(Duration::zero(), std::chrono::duration_cast<Duration>(start_time - now));
+    if (delay > max_delay) return std::nullopt;
     next_event_time_ =
         start_time + std::chrono::round<std::chrono::nanoseconds>(event_interval_ * event_count);
-    return std::max(Duration::zero(), std::chrono::duration_cast<Duration>(start_time - now));
+    return delay;
   }
 
  private:

@@ -70,6 +70,8 @@ class Stream : public std::enable_shared_from_this<Stream> {
     return paused_ranges_.empty() ? now : paused_ranges_.front().arrival_time;
   }
 
+  TimePoint get_deadline() const { return deadline_timer_ ? deadline_timer_->first : TimePoint::max(); }
+
   template <typename Derived>
   std::shared_ptr<Derived> share_as() {
     return std::static_pointer_cast<Derived>(shared_from_this());

@@ -98,7 +98,8 @@ void CallerRegistry::add_caller(Caller caller) {
   if (!usage) {
     usage = std::make_shared<CallerUsage>(caller.role == CallerRole::auditor
                                               ? limits_.max_auditor_calls_per_second
-                                              : limits_.max_calls_per_second);
+                                              : limits_.max_calls_per_second,
+                                          limits_.max_calls_per_second);
   }
   caller.usage = usage;
   const PublicKey key = caller.public_key;

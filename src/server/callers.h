@@ -24,7 +24,13 @@ constexpr size_t get_call_weight(size_t request_bytes) { return 1 + request_byte
 
 // One party's use of this replica, over all of its connections and keys.
 struct CallerUsage {
-  explicit CallerUsage(uint64_t calls_per_second) : rate_limiter(calls_per_second) {}
+  // With the default call rate, a member of 30,000 transfers per second can poll each of them at one replica.
+  static constexpr uint64_t polls_per_member_call = 3;
+  static constexpr uint64_t refusals_per_second = 60'000;
+
+  CallerUsage(uint64_t calls_per_second, uint64_t member_calls_per_second)
+      : rate_limiter(calls_per_second),
+        poll_limiter(std::max(calls_per_second, polls_per_member_call * member_calls_per_second)) {}
 
   http2::Quota quota{http2::QuotaLimits()};
   SubmitCredits::Account submit_account;
@@ -36,7 +42,11 @@ struct CallerUsage {
   std::atomic<uint8_t> next_stream_number = 0;
   std::atomic<size_t> active_call_count = 0;
   std::atomic<size_t> pending_response_bytes = 0;  // See ResponseCharge.
+  // A member's polls and refused batches multiply when writes are slow. They have limiters of their own, so
+  // that they delay none of its other calls.
   http2::RateLimiter rate_limiter;
+  http2::RateLimiter poll_limiter;
+  http2::RateLimiter refusal_limiter{refusals_per_second};
   WorkerPool::FairShare worker_share;
 };
 

@@ -33,19 +33,22 @@ class ReadScheduler {
   static constexpr size_t paced_read_count = 64;
   static constexpr Duration pacing_interval = std::chrono::milliseconds(4);
 
-  // A read that has waited for `timeout` fails with `overloaded`.
+  // A read fails with `overloaded` once it has waited for `timeout`, or at once if the pacing of its party's
+  // earlier reads takes half of that.
   ReadScheduler(Dependencies dependencies, Duration timeout, size_t paced_count)
       : dependencies_(std::move(dependencies)), timeout_(timeout), paced_count_(paced_count) {}
 
   void add_reads(std::span<Read> reads);
 
  private:
+  Duration estimate_paced_delay(const void* party) const;
   void run_slice();
 
   const Dependencies dependencies_;
   const Duration timeout_;
   const size_t paced_count_;
   FairQueue<const void*, Read> queue_;
+  std::unordered_map<const void*, size_t> waiting_counts_;  // Of the parties in queue_.
   bool is_slice_scheduled_ = false;
 };
 

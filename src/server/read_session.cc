@@ -10,14 +10,24 @@ namespace {
 constexpr size_t max_read_request_bytes = max_read_query_count * 512;
 constexpr size_t max_unsent_answer_bytes = size_t{256} << 10;
 
+bool is_valid_poll(const Result<ReadQuery>& result) {
+  const auto* query = std::get_if<ReadQuery>(&result);
+  return query != nullptr && std::visit([](const auto& content) { return is_poll(content); }, *query);
+}
+
 }  // namespace
 
-// It counts as an active call until its last answer is encoded.
+// The polls of one message, or its other queries. From its start, it counts as an active call until its last
+// answer is encoded.
 struct ReadSession::OpenRequest {
-  OpenRequest(ServiceContext& service_context, SharedCaller stream_caller, size_t weight)
-      : context(service_context), caller(std::move(stream_caller)), call_weight(weight) {
+  struct Query {
+    uint64_t id = 0;
+    Result<ReadQuery> content;
+  };
+
+  OpenRequest(ServiceContext& service_context, SharedCaller stream_caller, std::vector<Query> request_queries)
+      : context(service_context), caller(std::move(stream_caller)), queries(std::move(request_queries)) {
     ++context.active_request_count;
-    usage.active_call_count += call_weight;
   }
   ~OpenRequest() {
     usage.active_call_count -= call_weight;
@@ -28,10 +38,9 @@ struct ReadSession::OpenRequest {
   ServiceContext& context;
   SharedCaller caller;
   CallerUsage& usage = *caller->usage;
-  const size_t call_weight;
+  size_t call_weight = 0;
   const http2::TimePoint arrival_time = http2::Clock::now();
-  uint64_t first_query_id = 0;
-  std::vector<Result<ReadQuery>> queries;
+  std::vector<Query> queries;
 };
 
 ReadSession::ReadSession(ServiceLoop& loop, SharedCaller caller)
@@ -52,16 +61,41 @@ void ReadSession::handle_message(ByteView message) {
     throw_error(ErrorCode::invalid_argument, "read request has {} queries, expected 1 to {}", query_count,
                 max_read_query_count);
   }
-  const auto request = std::make_shared<OpenRequest>(context_, caller_, get_call_weight(message.size()));
-  request->first_query_id = parsed.first_query_id();
-  for (const auto& query : parsed.queries())
-    request->queries.push_back(capture_error([&] { return from_proto(query); }));
+  std::vector<OpenRequest::Query> polls;
+  std::vector<OpenRequest::Query> reads;
+  uint64_t query_id = parsed.first_query_id();
+  for (const auto& encoded : parsed.queries()) {
+    Result<ReadQuery> query = capture_error([&] { return from_proto(encoded); });
+    (is_valid_poll(query) ? polls : reads).push_back({query_id++, std::move(query)});
+  }
   open_query_count_ += query_count;
-  is_throttled_ = true;
-  // Each query counts as a call. The first delays this request, and the others delay later ones.
-  run_when_permitted(request->call_weight, [this, request] { start_request(request); });
-  usage_.rate_limiter.reserve_events(query_count - 1, request->arrival_time);
+  const size_t call_weight = get_call_weight(message.size());
+  if (!polls.empty()) {
+    schedule_request(std::make_shared<OpenRequest>(context_, caller_, std::move(polls)), call_weight,
+                     /*has_polls=*/true);
+  }
+  if (!reads.empty()) {
+    schedule_request(std::make_shared<OpenRequest>(context_, caller_, std::move(reads)), call_weight,
+                     /*has_polls=*/false);
+  }
   advance_stream();
+}
+
+// Each query counts as a call. Waiting polls do not pause the input, which may have other reads.
+void ReadSession::schedule_request(const std::shared_ptr<OpenRequest>& request, size_t call_weight,
+                                   bool has_polls) {
+  const auto run_request = [this, request, call_weight, has_polls] {
+    if (!has_polls) is_throttled_ = false;
+    start_request(request, call_weight);
+  };
+  if (!has_polls) is_throttled_ = true;
+  if (try_run_when_permitted(has_polls ? usage_.poll_limiter : usage_.rate_limiter,
+                             call_weight + request->queries.size() - 1, context_.config.replica.read_timeout,
+                             run_request))
+    return;
+  if (!has_polls) is_throttled_ = false;
+  const Error error = create_rate_error();
+  for (size_t offset = 0; offset < request->queries.size(); ++offset) add_answer(*request, offset, error);
 }
 
 void ReadSession::handle_input_end() {
@@ -69,27 +103,27 @@ void ReadSession::handle_input_end() {
   advance_stream();
 }
 
-void ReadSession::start_request(const std::shared_ptr<OpenRequest>& request) {
+void ReadSession::start_request(const std::shared_ptr<OpenRequest>& request, size_t call_weight) {
+  usage_.active_call_count += request->call_weight = call_weight;
   try {
     request->caller = get_current_caller();
     context_.require_call_capacity(*caller_, usage_.active_call_count);
     context_.require_serving();
   } catch (const Error& error) {
-    std::ranges::fill(request->queries, Result<ReadQuery>(error));
+    for (OpenRequest::Query& query : request->queries) query.content = error;
   }
   for (size_t offset = 0; offset < request->queries.size(); ++offset) start_query(request, offset);
-  is_throttled_ = false;
   advance_stream();
 }
 
 void ReadSession::start_query(const std::shared_ptr<OpenRequest>& request, size_t offset) {
-  if (const auto* error = std::get_if<Error>(&request->queries[offset]))
+  if (const auto* error = std::get_if<Error>(&request->queries[offset].content))
     return add_answer(*request, offset, *error);
   const auto authorize = [&](const auto& query) {
     return ReadQuery(authorize_query(*request->caller, query));
   };
-  Result<ReadQuery> result =
-      capture_error([&] { return std::visit(authorize, std::get<ReadQuery>(request->queries[offset])); });
+  Result<ReadQuery> result = capture_error(
+      [&] { return std::visit(authorize, std::get<ReadQuery>(request->queries[offset].content)); });
   if (const auto* error = std::get_if<Error>(&result)) return add_answer(*request, offset, *error);
 
   auto post_answer = [self = share_as<ReadSession>(), request, offset](auto answer) {
@@ -110,7 +144,7 @@ void ReadSession::add_answer(const OpenRequest& request, size_t offset, ReadAnsw
     context_.callers.require_current_caller(*request.caller);
     if (auto* status = std::get_if<StatusAnswer>(&answer)) {
       authorize_answer(context_.callers, *request.caller,
-                       std::get<StatusQuery>(std::get<ReadQuery>(request.queries[offset])), *status);
+                       std::get<StatusQuery>(std::get<ReadQuery>(request.queries[offset].content)), *status);
     }
   } catch (const Error& error) {
     answer = error;
@@ -119,7 +153,7 @@ void ReadSession::add_answer(const OpenRequest& request, size_t offset, ReadAnsw
     context_.metrics.count_request_error(error->get_code());
   if (response_.answers().empty())
     get_loop().defer_task([self = share_as<ReadSession>()] { self->send_answers(); });
-  const uint64_t query_id = request.first_query_id + offset;
+  const uint64_t query_id = request.queries[offset].id;
   auto& encoded = *response_.add_answers() = to_proto(query_id, answer);
   if (!passes_response_check(encoded, answer)) encoded = to_proto(query_id, reject_misencoded_response());
   if (response_.answers_size() == max_read_query_count) send_answers();

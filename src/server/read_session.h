@@ -19,7 +19,9 @@ class ReadSession final : public ServerCall {
   void handle_input_end() override;
   void handle_output_drained() override { advance_stream(); }
 
-  void start_request(const std::shared_ptr<OpenRequest>& request);
+  // Starts `request` when the party's rate permits it, or refuses it if that takes over read_timeout.
+  void schedule_request(const std::shared_ptr<OpenRequest>& request, size_t call_weight, bool has_polls);
+  void start_request(const std::shared_ptr<OpenRequest>& request, size_t call_weight);
   void start_query(const std::shared_ptr<OpenRequest>& request, size_t offset);
   void add_answer(const OpenRequest& request, size_t offset, ReadAnswer answer);
   void send_answers();

@@ -35,17 +35,44 @@ class ServerCall : public http2::Stream {
     return {ErrorCode::unavailable, "the encoded response differs from the replica's answer"};
   }
 
-  // Runs `task` once the party's call rate permits `call_count` more, unless the call has ended by then.
-  // A refusal would cost as much as an answer, and would let a polling loop run faster.
-  void run_when_permitted(size_t call_count, const auto& task) {
+  // Runs `task` once `limiter` permits `call_count` more calls, unless the call has ended by then. Returns
+  // false instead if that takes over `max_delay`. Below that, a refusal would cost as much as an answer, and
+  // would let a polling loop run faster.
+  bool try_run_when_permitted(http2::RateLimiter& limiter, size_t call_count, Duration max_delay,
+                              const auto& task) {
     const http2::TimePoint now = http2::Clock::now();
-    const Duration delay = usage_.rate_limiter.reserve_events(call_count, now);
-    if (delay == Duration::zero()) return task();
-    context_.metrics.count_event("call_throttled");
-    get_loop().schedule_task(now + delay, [self = shared_from_this(), task] {
-      if (self->is_open()) task();
-    });
+    const std::optional<Duration> delay = limiter.try_reserve_events(call_count, now, max_delay);
+    if (delay == Duration::zero()) {
+      task();
+    } else if (delay) {
+      context_.metrics.count_event("call_throttled");
+      get_loop().schedule_task(now + *delay, [self = shared_from_this(), task] {
+        if (self->is_open()) task();
+      });
+    } else {
+      context_.metrics.count_event("call_refused_for_rate");
+      usage_.quota.input_limiter.reserve_events(call_count * refused_call_input_bytes, now);
+    }
+    return delay.has_value();
   }
+
+  // The same for the party's call rate. Throws create_rate_error() if the call's deadline precedes its turn.
+  void run_when_permitted(size_t call_count, const auto& task) {
+    const auto timeout = std::chrono::floor<Duration>(get_deadline() - http2::Clock::now());
+    if (!try_run_when_permitted(usage_.rate_limiter, call_count,
+                                std::clamp(timeout, Duration::zero(), max_call_delay), task))
+      throw create_rate_error();
+  }
+
+  static Error create_rate_error() {
+    return {ErrorCode::overloaded,
+            "the caller's earlier calls use its call rate for longer than the timeout"};
+  }
+
+  // This charge to the party's input rate permits about 120,000 such refusals per second.
+  static constexpr size_t refused_call_input_bytes = size_t{8} << 10;
+  // Cancelled calls keep their reservations, so only this bounds the debt of calls without a deadline.
+  static constexpr Duration max_call_delay = std::chrono::minutes(1);
 
   ServiceLoop& loop_;
   ServiceContext& context_;

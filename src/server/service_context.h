@@ -32,7 +32,11 @@ struct ServiceContext {
   const ReadScheduler::Dependencies read_dependencies{
       .get_time = &std::chrono::steady_clock::now,
       .schedule_task = std::bind_front(&ReplicaHost::schedule_callback, &host),
-      .has_write_backlog = [this] { return host.get_replica().has_write_backlog(); }};
+      // Admission can keep the origin's window below its limit.
+      .has_write_backlog = [this] {
+        return host.get_replica().has_write_backlog() ||
+               admission_controller.is_refusing(to_monotonic_time(std::chrono::steady_clock::now()));
+      }};
   ReadScheduler read_scheduler{read_dependencies, config.replica.read_timeout,
                                ReadScheduler::paced_read_count};
   ReadScheduler poll_scheduler{read_dependencies, config.replica.read_timeout,

@@ -5,6 +5,13 @@
 
 namespace lemark {
 
+// Only the sender of a transfer knows its created_at.
+inline bool is_poll(const StatusQuery& query) {
+  const auto* key = std::get_if<ReferenceKey>(&query.key);
+  return key != nullptr && key->created_at;
+}
+inline bool is_poll(const BalanceQuery& /*query*/) { return false; }
+
 // One RPC thread's connection to the replica. What an iteration produces reaches the replica thread as one
 // task. Methods run on the RPC thread.
 class ServiceLoop {
@@ -41,12 +48,6 @@ class ServiceLoop {
     http2::TimePoint arrival_time;
   };
 
-  // Only the sender of a transfer knows its created_at.
-  static bool is_poll(const StatusQuery& query) {
-    const auto* key = std::get_if<ReferenceKey>(&query.key);
-    return key != nullptr && key->created_at;
-  }
-  static bool is_poll(const BalanceQuery& /*query*/) { return false; }
   Handoff& get_handoff();
 
   ServiceContext& context_;

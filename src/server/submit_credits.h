@@ -27,6 +27,8 @@ class SubmitCredits {
   };
 
   static constexpr size_t max_waiting_bytes = size_t{16} << 20;
+  // Beyond this total, only the members below an equal share of it may add a waiting request.
+  static constexpr size_t shared_waiting_bytes = size_t{256} << 20;
   // Beyond this total, only the members below an equal share of it are admitted.
   static constexpr size_t shared_bytes = size_t{64} << 20;
   // Each such part of StorageStatus::get_sync_allowance adds the limits once more.
@@ -39,6 +41,20 @@ class SubmitCredits {
   void set_sync_allowance(Duration allowance) {
     const size_t scale = std::min<size_t>(1 + allowance / scale_interval, max_scale);
     if (scale != scale_.load(std::memory_order_relaxed)) scale_ = scale;
+  }
+
+  bool try_add_waiting_bytes(Account& account, size_t byte_count, size_t member_count) {
+    const size_t share_bytes =
+        total_waiting_bytes_ < shared_waiting_bytes ? max_waiting_bytes : shared_waiting_bytes / member_count;
+    if (account.waiting_bytes >= std::min(max_waiting_bytes, share_bytes)) return false;
+    account.waiting_bytes += byte_count;
+    total_waiting_bytes_ += byte_count;
+    return true;
+  }
+
+  void remove_waiting_bytes(Account& account, size_t byte_count) {
+    account.waiting_bytes -= byte_count;
+    total_waiting_bytes_ -= byte_count;
   }
 
   bool try_acquire_credit(Account& account, size_t byte_count, size_t member_count) {
@@ -64,6 +80,7 @@ class SubmitCredits {
   const size_t max_member_bytes_;
   std::atomic<size_t> scale_ = 1;
   std::atomic<size_t> total_bytes_ = 0;
+  std::atomic<size_t> total_waiting_bytes_ = 0;
 };
 
 }  // namespace lemark

@@ -37,11 +37,12 @@ SharedBatch parse_own_batch(const Caller& caller, v1::SubmitRequest& request) {
 
 bool SubmitQueue::try_add_job(const SharedSubmitJob& job) {
   CallerUsage& usage = *job->caller->usage;
-  if (usage.submit_account.waiting_bytes >= SubmitCredits::max_waiting_bytes) return false;
-  MemberQueue& queue = queues_[&usage];
   const size_t waiting_bytes = job->request.batch().size() + signature_credit_bytes;
+  if (!context_.submit_credits.try_add_waiting_bytes(usage.submit_account, waiting_bytes,
+                                                     context_.callers.get_member_count()))
+    return false;
+  MemberQueue& queue = queues_[&usage];
   job->waiting_bytes = waiting_bytes;
-  usage.submit_account.waiting_bytes += waiting_bytes;
   if (queue.jobs.empty()) active_queues_.push_back(&queue);
   queue.jobs.push_back(job);
   if (!std::exchange(is_admission_deferred_, true)) loop_.defer_task([this] { admit_jobs(); });
@@ -96,7 +97,7 @@ bool SubmitQueue::try_admit_job(MemberQueue& queue, http2::TimePoint now) {
     queue.resume_time = now + usage.work_limiter.reserve_events(credit_bytes, now);
   }
   queue.jobs.pop_front();
-  usage.submit_account.waiting_bytes -= job->waiting_bytes;
+  context_.submit_credits.remove_waiting_bytes(usage.submit_account, job->waiting_bytes);
   job->owner->handle_dequeued_job(job);
   iteration_bytes_ += std::min(credit_bytes, max_inline_bytes);
   if (is_abandoned) {

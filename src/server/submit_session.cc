@@ -17,8 +17,6 @@ constexpr size_t receipt_response_bytes = 2048;
 // A replay does not wait for a commit, so only this charge to the member's work rate keeps large ones from
 // occupying the replica thread. It permits about 100,000 replayed transfers per second.
 constexpr size_t replayed_transfer_work_bytes = 8192;
-// This charge to the member's input rate permits about 60,000 refusals per second.
-constexpr size_t refusal_input_bytes = size_t{16} << 10;
 // For a refusal that the AdmissionController has not decided.
 constexpr Duration default_retry_delay = std::chrono::milliseconds(100);
 // A refusal wastes the upload, so a larger batch only waits.
@@ -182,7 +180,7 @@ void SubmitSession::accept_request(ParsedSubmitRequest& parsed, const Result<Sha
   if (has_timeout) job->deadline = get_arrival_time(now) + timeout - std::min(timeout / 4, max_answer_margin);
   if (auto refusal = admission_.find_order_refusal(job->request, to_monotonic_time(now))) {
     context_.metrics.count_event("request_refused_out_of_order");
-    usage_.quota.input_limiter.reserve_events(refusal_input_bytes, now);
+    throttle_input(usage_.refusal_limiter, 1);
     if (!has_timeout) charge_calls(1);
     return add_response(*job, std::move(*refusal));
   }
@@ -258,11 +256,11 @@ void SubmitSession::handle_checked_job(SubmitJob& job, const std::optional<Error
   }
 }
 
-void SubmitSession::charge_calls(size_t call_count) {
+void SubmitSession::throttle_input(http2::RateLimiter& limiter, size_t event_count) {
   if (!is_open()) return;
   const http2::TimePoint now = http2::Clock::now();
-  const Duration delay = usage_.rate_limiter.reserve_events(call_count, now);
-  if (delay == Duration::zero()) return;
+  const Duration delay = limiter.reserve_events(event_count, now);
+  if (delay == Duration::zero() || (throttle_timer_ && throttle_timer_->first >= now + delay)) return;
   pause_input();
   if (throttle_timer_) get_loop().cancel_task(*throttle_timer_);
   throttle_timer_ = get_loop().schedule_task(now + delay, [this] {
@@ -330,7 +328,7 @@ void SubmitSession::add_response(SubmitJob& job, SubmitUpdate update) {
   }
   if (update.error) {
     metrics.count_request_error(update.error->get_code());
-    usage_.quota.input_limiter.reserve_events(refusal_input_bytes, http2::Clock::now());
+    throttle_input(usage_.refusal_limiter, 1);
   }
   admission_.record_update(update, to_monotonic_time(http2::Clock::now()));
   if (is_open()) {

@@ -26,8 +26,9 @@ class SubmitSession final : public ServerCall, public SubmitJobOwner {
   // Gives `job` its ticket, or else its retry_delay.
   bool try_admit_job(SubmitJob& job, http2::TimePoint now);
   void answer_probe(const SharedSubmitJob& job, bool is_draining);
-  // Counts toward the member's call rate, and pauses the input while that is exceeded.
-  void charge_calls(size_t call_count);
+  // Counts toward `limiter`, and pauses the input of this stream while that is exceeded.
+  void throttle_input(http2::RateLimiter& limiter, size_t event_count);
+  void charge_calls(size_t call_count) { throttle_input(usage_.rate_limiter, call_count); }
   void schedule_expiry(http2::TimePoint time);
   void cancel_expired_jobs();
   // Thread-safe.

@@ -118,6 +118,7 @@ std::optional<Duration> AdmissionController::find_retry_delay(Account& account,
   const Duration first_time = now + std::max(min_retry_delay, compute_drain_time(waiting_count / 2));
   account.retry_time_ = std::clamp(account.retry_time_ + compute_drain_time(batches_per_retry), first_time,
                                    now + max_retry_delay);
+  last_retry_time_ = std::max(last_retry_time_.load(), account.retry_time_);
   return account.retry_time_ - now;
 }
 

@@ -72,6 +72,8 @@ class AdmissionController {
   // up to twice its limit.
   std::optional<Duration> find_retry_delay(Account& account, const std::function<Duration()>& get_age,
                                            Duration now);
+  // True until the retry delay of each refusal has ended.
+  bool is_refusing(Duration now) const { return now < last_retry_time_.load(std::memory_order_relaxed); }
   // The recent mean of Ticket::get_queue_delay.
   Duration get_queue_delay(Duration now) const;
 
@@ -98,6 +100,7 @@ class AdmissionController {
   double departures_per_second_ = 0;
   Duration mean_delay_{};
   Duration departure_time_{};  // Of the latest batch.
+  std::atomic<Duration> last_retry_time_{};
 };
 
 }  // namespace lemark

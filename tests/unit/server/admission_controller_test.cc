@@ -67,6 +67,14 @@ TEST_F(AdmissionControllerTest, BoundsTheWaitAtFullRateAndEndsWithTheOverload) {
   EXPECT_EQ(members_[0].refusal_count, 0);
 }
 
+TEST_F(AdmissionControllerTest, ReportsRefusalsUntilTheirRetryDelaysHaveEnded) {
+  simulate_load(1s, {4, 4}, 10);
+  EXPECT_FALSE(controller_.is_refusing(now_));
+  simulate_load(1s, {15, 15}, 10);
+  EXPECT_TRUE(controller_.is_refusing(now_));
+  EXPECT_FALSE(controller_.is_refusing(now_ + AdmissionController::max_retry_delay));
+}
+
 TEST_F(AdmissionControllerTest, RefusesOnlyTheMemberWithAnExcess) {
   EXPECT_EQ(simulate_load(5s, {30, 4}, 10), 50'000);
   EXPECT_GT(members_[0].refusal_count, 0);

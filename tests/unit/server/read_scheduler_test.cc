@@ -64,6 +64,22 @@ TEST_F(ReadSchedulerTest, PacesReadsDuringWriteBacklogAndServesSmallPartyAtOnce)
   EXPECT_EQ(large_party_.started_count + large_party_.failed_count, 20'000);
 }
 
+TEST_F(ReadSchedulerTest, RefusesAtOnceWhatWouldTimeOut) {
+  has_write_backlog_ = true;
+  size_t refused_count = 0;
+  for (int round = 0; round < 2000; ++round) {
+    const size_t failed_count = large_party_.failed_count;
+    add_reads(large_party_, 100);
+    refused_count += large_party_.failed_count - failed_count;
+    add_reads(small_party_, 1);
+    run_next_task();
+  }
+  while (task_) run_next_task();
+  EXPECT_EQ(large_party_.failed_count, refused_count);
+  EXPECT_EQ(small_party_.started_count, 2000);
+  EXPECT_GE(large_party_.started_count + small_party_.started_count, 2000 * ReadScheduler::paced_poll_count);
+}
+
 TEST_F(ReadSchedulerTest, PacingEndsAfterWriteBacklog) {
   has_write_backlog_ = true;
   add_reads(large_party_, 20'000);

@@ -224,5 +224,32 @@ TEST(RateLimiterTest, AllowsBurstAndThenSpacesEvents) {
   EXPECT_EQ(limiter.reserve_events(1, now + 1h), 200ms);
 }
 
+TEST(RateLimiterTest, RefusedEventsAddNoDebt) {
+  http2::RateLimiter limiter(1000);
+  const auto now = std::chrono::steady_clock::now();
+  int reserved_count = 0;
+  for (int count = 0; count < 10'000; ++count)
+    reserved_count += limiter.try_reserve_events(1, now, 1s) ? 1 : 0;
+  EXPECT_EQ(reserved_count, 1101);
+  EXPECT_EQ(limiter.try_reserve_events(1, now + 1ms, 1s), 1s);
+}
+
+TEST(WaitingBytesTest, TotalIsBoundedAndEachMemberHasAShare) {
+  constexpr size_t request_bytes = 8192;
+  SubmitCredits credits(size_t{16} << 20);
+  std::vector<SubmitCredits::Account> accounts(2000);
+  size_t total_bytes = 0;
+  for (SubmitCredits::Account& account : accounts) {
+    while (credits.try_add_waiting_bytes(account, request_bytes, accounts.size()))
+      total_bytes += request_bytes;
+    EXPECT_GT(account.waiting_bytes, 0);
+  }
+  EXPECT_LE(total_bytes, 2 * SubmitCredits::shared_waiting_bytes + accounts.size() * request_bytes);
+  for (SubmitCredits::Account& account : accounts)
+    credits.remove_waiting_bytes(account, account.waiting_bytes);
+  while (credits.try_add_waiting_bytes(accounts.back(), request_bytes, accounts.size())) continue;
+  EXPECT_EQ(accounts.back().waiting_bytes, SubmitCredits::max_waiting_bytes);
+}
+
 }  // namespace
 }  // namespace lemark
