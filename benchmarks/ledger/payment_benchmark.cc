@@ -34,7 +34,9 @@ struct SyntheticBatch : SignedBatch {
 
 class PaymentBenchmark {
  public:
-  explicit PaymentBenchmark(size_t batch_transfer_count) : batch_transfer_count_(batch_transfer_count) {
+  // With `is_plain`, a payment has a pacs.008 as its payload instead of an identity.
+  PaymentBenchmark(size_t batch_transfer_count, bool is_plain)
+      : batch_transfer_count_(batch_transfer_count), is_plain_(is_plain) {
     for (size_t payer = 0; payer < payer_count; ++payer)
       templates_.push_back(make_test_batch(format_member_name(payer), {{.reference = "template"}}));
     for (size_t payer = 0; payer < payer_count; ++payer) open_accounts(payer);
@@ -154,8 +156,16 @@ class PaymentBenchmark {
       std::string creditor =
           format_account(draw_skewed_index(payer_count), draw_skewed_index(accounts_per_payer));
       if (debtor == creditor) continue;
-      add_transfer(*batch, payer, std::move(debtor), std::move(creditor), 1 + random_() % 10'000)
-          .condition.identity = {
+      BatchItem& item =
+          add_transfer(*batch, payer, std::move(debtor), std::move(creditor), 1 + random_() % 10'000);
+      if (is_plain_) {
+        item.payload = to_byte_view(batch->texts.emplace_back(fmt::format(
+            "<Document><MsgId>M{0}</MsgId><CdtTrfTxInf><EndToEndId>E{0}</EndToEndId><TxId>T{0}</TxId>"
+            "<IntrBkSttlmDt>2026-01-01</IntrBkSttlmDt></CdtTrfTxInf></Document>",
+            random_())));
+        continue;
+      }
+      item.condition.identity = {
           .message_key = draw_hash(),
           .message_digest = draw_hash(),
           .fingerprints = {{FingerprintKind::transaction_id, draw_hash()},
@@ -175,6 +185,7 @@ class PaymentBenchmark {
   }
 
   size_t batch_transfer_count_;
+  bool is_plain_;
   std::mt19937_64 random_{std::random_device()()};
   std::vector<SharedBatch> templates_;  // One per payer.
   uint64_t batch_count_ = 0;
@@ -186,11 +197,20 @@ class PaymentBenchmark {
 };
 
 void measure_payments(benchmark::State& state) {
-  PaymentBenchmark payments(state.range(0));
+  PaymentBenchmark payments(state.range(0), state.range(1) != 0);
   for ([[maybe_unused]] auto iteration : state) payments.execute_next_frame();
   payments.report_times(state);
 }
-BENCHMARK(measure_payments)->ArgName("batch")->Arg(1)->Arg(32)->Iterations(3 * interval_frame_count);
+BENCHMARK(measure_payments)
+    ->ArgNames({"batch", "plain"})
+    ->Args({1, 0})
+    ->Args({32, 0})
+    ->Iterations(3 * interval_frame_count);
+// A plain payment probes every segment of the matching horizon, which is full after 11 intervals.
+BENCHMARK(measure_payments)
+    ->ArgNames({"batch", "plain"})
+    ->Args({32, 1})
+    ->Iterations(10 * interval_frame_count);
 
 }  // namespace
 }  // namespace lemark

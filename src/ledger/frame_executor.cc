@@ -13,6 +13,7 @@ namespace {
 // In transfers. Each stage reads what the previous one has prefetched. Longer distances, and prefetches in
 // groups, were slower (journal/serial-time-of-a-payment.md).
 constexpr size_t input_prefetch_distance = 6;
+constexpr size_t recent_keys_prefetch_distance = 4;
 constexpr size_t slot_prefetch_distance = 2;
 
 TransferResult make_retry_result(LogIndex index) {
@@ -207,6 +208,12 @@ void FrameExecutor::prefetch_input(size_t offset) const {
   prefetch_bytes(get_object_bytes(std::span(&lookup_->transfer_keys[offset], 1)));
 }
 
+void FrameExecutor::prefetch_recent_keys(size_t offset) const {
+  if (offset >= prepared_->transfers.size()) return;
+  if (const auto& keys = lookup_->transfer_keys[offset].resend_keys.recent_keys)
+    prefetch_bytes({reinterpret_cast<const uint8_t*>(keys.get()), sizeof *keys});
+}
+
 [[gnu::flatten]] void FrameExecutor::prefetch_slots(size_t offset, PrefetchList& list) const {
   if (offset >= prepared_->transfers.size()) return;
   const OperationFields& fields = prepared_->transfers[offset].fields;
@@ -241,6 +248,7 @@ void FrameExecutor::execute_transfers() {
   list.issue_prefetches();
   for (size_t offset = 0; offset < transfers.size(); ++offset) {
     prefetch_input(offset + input_prefetch_distance);
+    prefetch_recent_keys(offset + recent_keys_prefetch_distance);
     prefetch_slots(offset + slot_prefetch_distance, list);
     prefetch_records(offset + 1, list);
     list.issue_prefetches();
@@ -322,7 +330,8 @@ TransferResult FrameExecutor::execute_transfer(const PreparedTransfer& transfer,
   // A hold has no original, and a permanent key does not say which entry has held a reference.
   if (has_version_4_ && (keys.is_hold || (!keys.has_identity() && get_guard().is_reference_held(keys))))
     return append_transfer(make_duplicate_result(0));
-  if (get_guard().follows_resend(keys, transfer.created_at, get_next_index(), get_window_length()))
+  if (get_guard().follows_resend(keys, *transfer.item, transfer.created_at, get_next_index(),
+                                 get_window_length()))
     return append_transfer(make_duplicate_result(0));
   if (input_.ledger_time > transfer.deadline) return append_transfer({Outcome::deadline_passed});
   frame_state_->set_entry({get_next_index(), input_.ledger_time});

@@ -28,6 +28,7 @@ class FrameExecutor {
   std::optional<uint64_t> find_first_stream_key(size_t offset) const;
   // These ignore an offset beyond the frame.
   void prefetch_input(size_t offset) const;
+  void prefetch_recent_keys(size_t offset) const;
   void prefetch_slots(size_t offset, PrefetchList& list) const;
   void prefetch_records(size_t offset, PrefetchList& list) const;
   // `results` are those of `batch`, which has created no entry.

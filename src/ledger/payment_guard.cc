@@ -36,6 +36,19 @@ void PaymentGuard::prefetch_slots(const TransferKeys& keys, PrefetchList& list) 
   if (keys.resend_keys.has_transaction_id && keys.has_identity())
     tables_.prefetch_key(KeySet::names, keys.resend_keys.dated_key, list);
   if (const uint64_t key = keys.resend_keys.message_transaction_key; key != 0) prefetch_use(key);
+  if (const auto& recent_keys = keys.resend_keys.recent_keys; recent_keys && !keys.has_identity()) {
+    const StateTable<RecentUse>& uses = tables_.recent_uses;
+    for (const uint64_t key : recent_keys->related_keys) uses.prefetch_slot(uses.hash_key(key), list);
+    uses.prefetch_slot(uses.hash_key(recent_keys->flagged_amount_key), list);
+    std::ranges::for_each(recent_keys->recorded_keys, prefetch_use);
+    if (keys.resend_keys.has_transaction_id) {
+      prefetch_use(recent_keys->transaction_id_key);
+      tables_.prefetch_key(KeySet::flags, keys.resend_keys.plain_key, list);
+      tables_.prefetch_key(KeySet::flags, keys.resend_keys.flagged_key, list);
+    }
+    if (!keys.is_permanent) tables_.prefetch_key(KeySet::flags, to_permanent_key(keys.reference_key), list);
+    tables_.prefetch_key(KeySet::flags, keys.get_hold_key(), list);
+  }
   if (!keys.message_key) return;
   tables_.prefetch_key(KeySet::names, *keys.message_key, list);
   if (keys.has_identity()) prefetch_use(keys.message_key->high);
@@ -119,8 +132,8 @@ void PaymentGuard::record_flagged_transaction(const ResendKeys& keys, LogIndex i
     tables_.store_key(KeySet::flags, keys.compute_flagged_key(day * flagged_key_period), index);
 }
 
-bool PaymentGuard::follows_resend(const TransferKeys& keys, Timestamp created_at, LogIndex index,
-                                  Timestamp window_length) const {
+bool PaymentGuard::follows_resend(const TransferKeys& keys, const BatchItem& item, Timestamp created_at,
+                                  LogIndex index, Timestamp window_length) const {
   const ResendKeys& resend_keys = keys.resend_keys;
   if (!has_version_5_ || resend_keys.recent_keys == nullptr || keys.has_identity()) return false;
   const RecentPaymentKeys& recent_keys = *resend_keys.recent_keys;
@@ -132,9 +145,14 @@ bool PaymentGuard::follows_resend(const TransferKeys& keys, Timestamp created_at
     const RecentUse* use = horizon_.find_last_use_after(key, start_index);
     return use != nullptr && created_at <= use->message_digest + max_clock_skew.count();
   };
-  return follows_flagged_transaction(resend_keys, created_at, start_index, window_length) ||
-         std::ranges::any_of(recent_keys.related_keys, has_use) ||
-         std::ranges::any_of(recent_keys.timed_keys, has_later_use);
+  if (follows_flagged_transaction(resend_keys, created_at, start_index, window_length) ||
+      std::ranges::any_of(recent_keys.related_keys, has_use))
+    return true;
+  // Each absent key costs a cache miss in every segment.
+  if (!has_use(recent_keys.flagged_amount_key)) return false;
+  const FlaggedResendKeys flagged_keys = compute_flagged_resend_keys(item.fields, recent_keys.identifiers);
+  return std::ranges::any_of(flagged_keys.related_keys, has_use) ||
+         std::ranges::any_of(flagged_keys.timed_keys, has_later_use);
 }
 
 bool PaymentGuard::has_related_flag_key(const TransferKeys& keys) const {

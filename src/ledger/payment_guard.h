@@ -35,7 +35,7 @@ class PaymentGuard {
   // `index` is the one that the transfer's entry would have.
   bool is_search_required(const TransferKeys& keys, const TransferCondition& condition, LogIndex index) const;
   // True for a plain payment that may be the original of a resend which has been accepted.
-  bool follows_resend(const TransferKeys& keys, Timestamp created_at, LogIndex index,
+  bool follows_resend(const TransferKeys& keys, const BatchItem& item, Timestamp created_at, LogIndex index,
                       Timestamp window_length) const;
 
   // Call it after record_entry, if the payment has settled or opened.

@@ -16,6 +16,7 @@ enum class KeyKind : uint8_t {
   flagged_with_transaction_id,
   flagged_instruction,
   message_transaction,
+  flagged_amount,
 };
 
 // Stands for every MsgId, EndToEndId or InstrId.
@@ -73,6 +74,7 @@ RecentPaymentKeys compute_searched_keys(const KeyDerivation& derivation, const P
       keys.related_keys.push_back(derivation.compute_use_key(KeyKind::plain_message, message_key));
   }
   if (!identity.is_flagged) return keys;
+  keys.recorded_keys.push_back(derivation.compute_use_key(KeyKind::flagged_amount, 0));
   // A plain payment with the same TxId uses the key of that fingerprint. Any other original of a flagged
   // payment has its EndToEndId.
   const std::optional<ShortDigest> end_to_end_id = scan_identifier_key(payload, "EndToEndId");
@@ -103,35 +105,49 @@ RecentPaymentKeys compute_searched_keys(const KeyDerivation& derivation, const P
   return keys;
 }
 
-// Adds the keys of the payments with an identity whose original the plain payment with `payload` can be.
-void add_resend_keys(const KeyDerivation& derivation, std::string_view payload, ShortDigest message_key,
-                     std::optional<ShortDigest> end_to_end_id, ShortDigest transaction_id_key,
-                     RecentPaymentKeys& keys) {
-  const bool has_message_id =
-      message_key != unknown_message_key && scan_identifier_key(payload, "MsgId") != 0;
-  const ShortDigest end_to_end_key = end_to_end_id.value_or(any_identifier);
-  const auto add_keys = [&](ShortDigest key, std::vector<uint64_t>& list) {
-    for (const ShortDigest identifier : list_matching_identifiers(end_to_end_id)) {
-      list.push_back(derivation.compute_use_key(KeyKind::flagged_without_transaction_id, key, identifier));
-      if (transaction_id_key == 0)
-        list.push_back(derivation.compute_use_key(KeyKind::flagged_with_transaction_id, key, identifier));
-    }
-  };
-  // A recurring payment can repeat a placeholder and an EndToEndId, but is created after the flagged one.
-  if (message_key != unknown_message_key)
-    add_keys(message_key, has_message_id ? keys.related_keys : keys.timed_keys);
-  if (message_key == unknown_message_key || end_to_end_key != 0) add_keys(any_identifier, keys.timed_keys);
-  if (transaction_id_key == 0 || !has_message_id) return;
-  keys.related_keys.push_back(
-      derivation.compute_use_key(KeyKind::message_transaction, message_key, transaction_id_key));
-  // A resend can have another TxId. Equal salaries of one message differ in their InstrIds or EndToEndIds.
-  if (end_to_end_key == 0) return;
-  for (const ShortDigest instruction_key : list_matching_identifiers(scan_identifier_key(payload, "InstrId")))
-    keys.related_keys.push_back(derivation.compute_use_key(KeyKind::flagged_instruction, message_key,
-                                                           end_to_end_key, instruction_key));
+PlainIdentifiers scan_plain_identifiers(const BatchItem& item, ShortDigest message_key) {
+  const std::string_view payload = to_string_view(item.payload);
+  PlainIdentifiers identifiers{
+      .message_key = message_key,
+      .transaction_id_key = scan_transaction_id_key(item.fields, payload),
+      .end_to_end_id = scan_identifier_key(payload, "EndToEndId"),
+      .instruction_id = scan_identifier_key(payload, "InstrId"),
+      .has_message_id = message_key != unknown_message_key && scan_identifier_key(payload, "MsgId") != 0};
+  // The encoding of the payload can hide the element.
+  if (message_key == unknown_message_key && identifiers.end_to_end_id == 0) identifiers.end_to_end_id.reset();
+  return identifiers;
 }
 
 }  // namespace
+
+FlaggedResendKeys compute_flagged_resend_keys(const TransferFields& fields,
+                                              const PlainIdentifiers& identifiers) {
+  const KeyDerivation derivation(fields);
+  const ShortDigest message_key = identifiers.message_key;
+  const bool has_transaction_id = identifiers.transaction_id_key != 0;
+  const ShortDigest end_to_end_key = identifiers.end_to_end_id.value_or(any_identifier);
+  const auto add_keys = [&](ShortDigest key, std::vector<uint64_t>& list) {
+    for (const ShortDigest identifier : list_matching_identifiers(identifiers.end_to_end_id)) {
+      list.push_back(derivation.compute_use_key(KeyKind::flagged_without_transaction_id, key, identifier));
+      if (!has_transaction_id)
+        list.push_back(derivation.compute_use_key(KeyKind::flagged_with_transaction_id, key, identifier));
+    }
+  };
+  FlaggedResendKeys keys;
+  // A recurring payment can repeat a placeholder and an EndToEndId, but is created after the flagged one.
+  if (message_key != unknown_message_key)
+    add_keys(message_key, identifiers.has_message_id ? keys.related_keys : keys.timed_keys);
+  if (message_key == unknown_message_key || end_to_end_key != 0) add_keys(any_identifier, keys.timed_keys);
+  if (!has_transaction_id) return keys;
+  keys.timed_keys.push_back(
+      derivation.compute_use_key(KeyKind::flagged_transaction_id, identifiers.transaction_id_key));
+  // A resend can have another TxId. Equal salaries of one message differ in their InstrIds or EndToEndIds.
+  if (!identifiers.has_message_id || end_to_end_key == 0) return keys;
+  for (const ShortDigest instruction_key : list_matching_identifiers(identifiers.instruction_id))
+    keys.related_keys.push_back(derivation.compute_use_key(KeyKind::flagged_instruction, message_key,
+                                                           end_to_end_key, instruction_key));
+  return keys;
+}
 
 ResendKeys compute_identity_resend_keys(const BatchItem& item) {
   const PaymentIdentity& identity = item.condition.identity.value();
@@ -157,29 +173,28 @@ ResendKeys compute_identity_resend_keys(const BatchItem& item) {
 }
 
 ResendKeys compute_plain_resend_keys(const BatchItem& item, ShortDigest message_key) {
-  const std::string_view payload = to_string_view(item.payload);
-  const ShortDigest transaction_id_key = scan_transaction_id_key(item.fields, payload);
   const KeyDerivation derivation(item.fields);
   const auto recent_keys = std::make_shared<RecentPaymentKeys>();
+  const PlainIdentifiers& identifiers = recent_keys->identifiers = scan_plain_identifiers(item, message_key);
+  const ShortDigest transaction_id_key = identifiers.transaction_id_key;
   ResendKeys keys{.recent_keys = recent_keys, .has_transaction_id = transaction_id_key != 0};
-  std::optional<ShortDigest> end_to_end_id = scan_identifier_key(payload, "EndToEndId");
-  // The encoding of the payload can hide the element.
-  if (message_key == unknown_message_key && end_to_end_id == 0) end_to_end_id.reset();
   recent_keys->recorded_keys = {derivation.compute_use_key(KeyKind::plain_message, message_key)};
   const KeyKind kind =
       keys.has_transaction_id ? KeyKind::plain_with_transaction_id : KeyKind::plain_without_transaction_id;
-  for (const ShortDigest end_to_end_key : list_recorded_identifiers(end_to_end_id))
+  for (const ShortDigest end_to_end_key : list_recorded_identifiers(identifiers.end_to_end_id))
     recent_keys->recorded_keys.push_back(derivation.compute_use_key(kind, end_to_end_key));
-  add_resend_keys(derivation, payload, message_key, end_to_end_id, transaction_id_key, *recent_keys);
+  recent_keys->flagged_amount_key = derivation.compute_use_key(KeyKind::flagged_amount, 0);
   if (!keys.has_transaction_id) return keys;
-  const ShortDigest date_key = scan_settlement_date_key(payload);
+  if (identifiers.has_message_id) {
+    recent_keys->related_keys.push_back(
+        derivation.compute_use_key(KeyKind::message_transaction, message_key, transaction_id_key));
+  }
+  const ShortDigest date_key = scan_settlement_date_key(to_string_view(item.payload));
   keys.has_settlement_date = date_key != 0;
   keys.plain_key = derivation.compute_key(KeyKind::dated_plain, transaction_id_key, date_key);
   keys.flagged_key = keys.compute_flagged_key(item.fields.created_at);
   recent_keys->transaction_id_key =
       compute_flag_key(item.fields.member, {FingerprintKind::transaction_id, transaction_id_key}).high;
-  recent_keys->timed_keys.push_back(
-      derivation.compute_use_key(KeyKind::flagged_transaction_id, transaction_id_key));
   return keys;
 }
 
