@@ -1,6 +1,7 @@
 // The rules of format version 5 for resends that nothing announces, and for plain payments beside their
 // resends.
 
+#include "ledger/resend_keys.h"
 #include "payments/payment_payload.h"
 #include "unit/payment_history/ledger_pair.h"
 
@@ -124,6 +125,18 @@ TEST(ResendRaceTest, PlainOriginalIsRefusedAfterItsResend) {
   RacingLedger ledger;
   EXPECT_EQ(ledger.send_identity({}, false), Disposition::appended);
   EXPECT_EQ(ledger.send_plain({}), Outcome::duplicate);
+}
+
+// Each is a cache miss in every segment of the matching horizon.
+TEST(ResendRaceTest, PlainPaymentProbesOneKeyBesidesThatOfItsAmount) {
+  for (const auto& [original, resend] : resent_messages) {
+    const SharedBatch batch =
+        make_test_batch("bank01", {{.reference = "R", .payload = original.format_payload()}});
+    const BatchItem& item = batch->items.front();
+    EXPECT_LE(
+        compute_plain_resend_keys(item, scan_plain_payment(item).value()).recent_keys->related_keys.size(),
+        1);
+  }
 }
 
 TEST(ResendRaceTest, PlainSalariesAndRecurringPaymentsPayBesideAFlaggedOne) {
