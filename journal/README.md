@@ -142,6 +142,7 @@ time. [docs/](../docs/architecture.md) describes the current product. Some entri
 | [execution-speed](execution-speed.md) | The cost of executing a transfer |
 | [execution-thread](execution-thread.md) | Moving work off the replica thread |
 | [serial-time-of-a-payment](serial-time-of-a-payment.md) | The cache misses of a payment with a UUID and an identity |
+| [stalls-and-key-costs](stalls-and-key-costs.md) | Page faults and cache evictions that stalled commits, and the cost of the keys of version 5 |
 | [audit-speed](audit-speed.md) | The speed of auditing one directory |
 | [finality-across-recovery](finality-across-recovery.md) | Which final answers a disaster recovery can keep, and who confirms its time |
 | [recovery-epochs](recovery-epochs.md) | Ordering disaster recoveries, and selecting a branch and its keys |

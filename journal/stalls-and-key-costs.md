@@ -36,8 +36,8 @@ Page faults were about two thirds of the samples in tasks with over 3 ms of CPU,
 | A snapshot encodes a segment of the matching horizon once instead of copying it | Page faults of `snapshot`: 4,300/s against 6,200 |
 | `History::read_transfer` keeps up to 64 decoded frames or 32 MiB | CPU time of `history` for each of 1,000 consecutive payloads of a member: 398 and 389 us against 1,903 and 1,904 |
 
-**Plain payments** were the largest finding. A pacs.008 without an identity looked up about eight absent keys in every segment of the matching horizon, without a prefetch. With the 11 segments of a full horizon,
-that limited the replica thread, and the audit, to fewer than 80,000 such payments a second on this machine. Short runs and traffic with identities hid it.
+**Plain payments** were the largest finding. A pacs.008 without an identity looked up about eight absent keys in every segment of the matching horizon, without a prefetch. A full horizon has 11 segments.
+By calculation, that limited the replica thread, and the audit, to about 80,000 such payments a second on this machine. Short runs and traffic with identities hid it.
 A flagged payment now also records a key of its debtor account and amount. Every key that the gate skips is derived from those values and recorded at the same index, so no result changes. Snapshots of version 5 have one more use per flagged payment.
 
 | Other gate | Why not |
