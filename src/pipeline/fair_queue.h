@@ -13,7 +13,7 @@ namespace lemark {
 template <typename Key, typename Value>
 class FairQueue {
  public:
-  bool empty() const { return queues_by_start_tag_.empty(); }
+  bool empty() const { return queues_by_start_tag_.empty() && suspended_queues_.empty(); }
   size_t get_byte_count() const { return byte_count_; }
 
   void push_value(const Key& key, size_t byte_count, Value value) {
@@ -24,19 +24,42 @@ class FairQueue {
     queue.entries.push_back({byte_count, std::move(value)});
   }
 
-  // Both require !empty().
+  // Both require !empty(), and that no key is suspended.
   size_t get_next_byte_count() const {
     return queues_by_start_tag_.begin()->second->entries.front().byte_count;
   }
-  Value pop_value() { return pop_from_queue(queues_by_start_tag_.begin()); }
+  Value pop_value() {
+    auto node = queues_by_start_tag_.extract(queues_by_start_tag_.begin());
+    KeyQueue& queue = *node.mapped();
+    Entry entry = std::move(queue.entries.front());
+    queue.entries.pop_front();
+    byte_count_ -= entry.byte_count;
+    virtual_time_ = std::max(virtual_time_, node.key());
+    node.key() = queue.finish_tag = virtual_time_ + entry.byte_count;
+    if (!queue.entries.empty()) queues_by_start_tag_.insert(std::move(node));
+    return std::move(entry.value);
+  }
 
   // Skips the keys whose first value fails `is_eligible`. They gain no share by waiting.
   std::optional<Value> pop_eligible_value(const auto& is_eligible) {
-    const auto position = std::ranges::find_if(queues_by_start_tag_, [&](const auto& entry) {
-      return is_eligible(entry.second->entries.front().value);
-    });
-    if (position == queues_by_start_tag_.end()) return std::nullopt;
-    return pop_from_queue(position);
+    std::optional<Value> value = pop_value_and_suspend_keys(is_eligible);
+    resume_keys();
+    return value;
+  }
+
+  // As pop_eligible_value, but the skipped keys are not tested again before resume_keys.
+  std::optional<Value> pop_value_and_suspend_keys(const auto& is_eligible) {
+    while (!queues_by_start_tag_.empty()) {
+      const auto first = queues_by_start_tag_.begin();
+      if (is_eligible(first->second->entries.front().value)) return pop_value();
+      suspended_queues_.insert(suspended_queues_.end(), queues_by_start_tag_.extract(first));
+    }
+    return std::nullopt;
+  }
+
+  void resume_keys() {
+    if (suspended_queues_.size() >= queues_by_start_tag_.size()) queues_by_start_tag_.swap(suspended_queues_);
+    queues_by_start_tag_.merge(suspended_queues_);
   }
 
  private:
@@ -51,21 +74,10 @@ class FairQueue {
 
   using QueueIndex = std::multimap<uint64_t, KeyQueue*>;
 
-  Value pop_from_queue(typename QueueIndex::iterator position) {
-    auto node = queues_by_start_tag_.extract(position);
-    KeyQueue& queue = *node.mapped();
-    Entry entry = std::move(queue.entries.front());
-    queue.entries.pop_front();
-    byte_count_ -= entry.byte_count;
-    virtual_time_ = std::max(virtual_time_, node.key());
-    node.key() = queue.finish_tag = virtual_time_ + entry.byte_count;
-    if (!queue.entries.empty()) queues_by_start_tag_.insert(std::move(node));
-    return std::move(entry.value);
-  }
-
   // Start-time fair queueing: a start tag is an offset in a virtual byte stream.
   std::unordered_map<Key, KeyQueue> queues_;
   QueueIndex queues_by_start_tag_;
+  QueueIndex suspended_queues_;
   uint64_t virtual_time_ = 0;
   size_t byte_count_ = 0;
 };

@@ -19,8 +19,8 @@ SubmitUpdate create_stale_lookup_refusal() {
 }
 
 // A joined submission without a position must not get out_of_order.
-bool checks_predecessor(const OpenBatch& open) {
-  return std::ranges::any_of(open.submissions, &Submission::checks_predecessor) &&
+bool checks_predecessor(const OpenBatch& open, bool follows_dropped_batch) {
+  return (follows_dropped_batch || std::ranges::any_of(open.submissions, &Submission::checks_predecessor)) &&
          std::ranges::all_of(open.submissions, [](const Submission& submission) {
            return submission.batch->stream.has_value();
          });
@@ -62,8 +62,7 @@ bool LeaderStream::try_drop_for_retry(OpenBatch& open, const SignedBatch& retry)
 }
 
 void LeaderStream::redirect_batches() {
-  while (auto open = queue_.pop_batch([](const MemberUsage& /*usage*/) { return true; }))
-    window_.push_back(std::move(open));
+  while (auto open = queue_.pop_any_batch()) window_.push_back(std::move(open));
   const SubmitUpdate redirection = create_redirection();
   for (const auto& open : std::exchange(window_, {})) open_batches_.refuse_batch(*open, redirection);
   next_send_offset_ = 0;
@@ -87,7 +86,7 @@ void LeaderStream::redirect_waiting_clients() {
     for (const Submission& submission : std::exchange(open.submissions, {})) submission.callback(redirection);
   };
   for (const auto& open : window_) redirect_batch(*open);
-  while (const auto open = queue_.pop_batch([](const MemberUsage& /*usage*/) { return true; })) {
+  while (const auto open = queue_.pop_any_batch()) {
     redirect_batch(*open);
     open->initial_service_time = omission_clock_.get_service_time();
     window_.push_back(open);
@@ -160,8 +159,15 @@ OpenBatches::SharedOpenBatch LeaderStream::dequeue_batch() {
   const bool has_capacity =
       used_bytes < limit_bytes || congestion_window.is_burst(used_bytes + queue_.get_byte_count());
   const size_t share_bytes = limit_bytes / (open_batches_.get_member_count() + 1);
+  // Each of many members could otherwise have a batch in flight that is far larger than its share.
+  const bool may_exceed_share = used_bytes < max_window_multiple * limit_bytes;
+  // Any other change that makes a skipped member eligible takes effect at the next tick.
+  const std::tuple conditions(has_capacity, may_exceed_share, open_batches_.get_committed_bytes(),
+                              last_tick_time_);
+  if (std::exchange(dequeue_conditions_, conditions) != conditions) queue_.resume_members();
   return queue_.pop_batch([&](const MemberUsage& usage) {
-    return (has_capacity || usage.in_flight_bytes < share_bytes) &&
+    const size_t unsent_bytes = may_exceed_share ? 0 : usage.waiting_bytes - usage.sent_bytes;
+    return (has_capacity || usage.in_flight_bytes + unsent_bytes < share_bytes) &&
            usage.repayment_time <= last_tick_time_ + max_waste_debt;
   });
 }
@@ -190,9 +196,11 @@ void LeaderStream::send_batch(const OpenBatches::SharedOpenBatch& shared_open) {
   if (precedes_snapshot(open.queued.lookup_index))
     return open_batches_.refuse_batch(open, create_stale_lookup_refusal());
   std::vector<SharedBatch> replays = open_batches_.charge_predecessors(open);
-  if (!open.delivery && checks_predecessor(open) &&
-      open_batches_.lacks_predecessor(replays.empty() ? *open.queued.batch : *replays.front())) {
+  const SignedBatch& first_batch = replays.empty() ? *open.queued.batch : *replays.front();
+  if (!open.delivery && checks_predecessor(open, dropped_positions_.contains_predecessor(first_batch)) &&
+      open_batches_.lacks_predecessor(first_batch)) {
     runtime_.environment.increment_counter("batch_refused_out_of_order");
+    dropped_positions_.add_batch(*open.queued.batch);
     return open_batches_.refuse_batch(open, create_out_of_order_refusal(open.queued.batch->items.size()));
   }
   open.send_time = runtime_.get_time();
@@ -267,6 +275,7 @@ uint64_t LeaderStream::compute_deadline(const OpenBatch& open) const {
 
 void LeaderStream::drop_abandoned_batch(OpenBatch& open) {
   if (!open.submissions.empty()) runtime_.environment.increment_counter("cancelled_batch_dropped");
+  if (!open.delivery) dropped_positions_.add_batch(*open.queued.batch);
   open_batches_.refuse_batch(
       open, create_refusal({ErrorCode::unavailable, open.delivery
                                                         ? "the batch was cancelled; it may still execute"
@@ -332,6 +341,7 @@ void LeaderStream::handle_tick() {
   if (leader == runtime_.get_self() && !leadership_.has_disk_space())
     full_disk_deadline_ = now + options.heartbeat_interval;
   age_time_ += is_ledger_busy() ? elapsed_time / busy_timeout_factor : elapsed_time;
+  if (queue_.empty()) dropped_positions_.clear();
   for (const auto& open : window_) {
     if (open->is_waiting() && has_expired(*open)) drop_abandoned_batch(*open);
   }

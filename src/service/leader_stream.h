@@ -11,6 +11,7 @@
 #include "protocol/leadership.h"
 #include "protocol/protocol_log.h"
 #include "runtime/runtime.h"
+#include "service/dropped_positions.h"
 #include "service/omission_clock.h"
 #include "service/open_batches.h"
 #include "service/origin_queue.h"
@@ -74,6 +75,8 @@ class LeaderStream : public Component {
  private:
   // Copies of fewer bytes are harmless, so the leader's claim of a slow link does not delay them.
   static constexpr size_t min_slow_link_bytes = size_t{32} << 10;
+  // Beyond this many windows, only a member whose whole demand is below its share may send.
+  static constexpr size_t max_window_multiple = 3;
 
   void redirect_batches();
   // Redirects the clients of every batch that the log lacks.
@@ -111,6 +114,9 @@ class LeaderStream : public Component {
   OmissionClock& omission_clock_;
 
   OriginQueue queue_;
+  // Of the last dequeue_batch. While they are equal, the members that it has skipped are not tested again.
+  std::tuple<bool, bool, uint64_t, Duration> dequeue_conditions_;
+  DroppedPositions dropped_positions_;
   // The batches that have left the queue, in order. A finished one leaves only after all older ones.
   std::deque<OpenBatches::SharedOpenBatch> window_;
   size_t next_send_offset_ = 0;

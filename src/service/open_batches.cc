@@ -264,7 +264,7 @@ void OpenBatches::handle_frame(const Frame& frame, std::span<const SharedBatch> 
     const auto& [key, transfer_count, byte_count] = summary.batches[offset];
     const auto results = remaining_results.first(transfer_count);
     remaining_results = remaining_results.subspan(results.size());
-    ledger_bytes_ += byte_count;
+    ledger_bytes_ += byte_count + batch_allowance_bytes;
     const SharedOpenBatch& open = matches[offset];
     if (!open) other_origin_deadline_ = activity_deadline;
     if (other_member_deadline_ < activity_deadline && batch->member != last_member_) {
@@ -385,7 +385,8 @@ void OpenBatches::handle_tick() {
        .ledger_bytes = ledger_bytes_,
        .demand_bytes = totals_.waiting_bytes - totals_.sent_bytes + count_window_bytes(),
        .has_several_members = now < other_member_deadline_,
-       .voter_count = std::popcount(ledger_.get_configuration_state()->configuration.get_voters())});
+       .voter_count = std::popcount(ledger_.get_configuration_state()->configuration.get_voters()),
+       .is_leader = consensus_.is_leader()});
   // Only charge_wasted_bytes adds a debt, so a tick normally visits no member.
   if (indebted_member_count_ == 0) return;
   indebted_member_count_ = std::ranges::count_if(

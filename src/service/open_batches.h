@@ -19,7 +19,10 @@ namespace lemark {
 
 // What a batch counts in windows and queues: its size, and an allowance for its signature check and its
 // memory.
-inline size_t get_charged_bytes(const SignedBatch& batch) { return batch.encoded.size() + 512; }
+constexpr size_t batch_allowance_bytes = 512;
+inline size_t get_charged_bytes(const SignedBatch& batch) {
+  return batch.encoded.size() + batch_allowance_bytes;
+}
 
 // Sums of get_charged_bytes, for one member or for all.
 struct OpenBytes {

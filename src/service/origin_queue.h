@@ -23,15 +23,22 @@ class OriginQueue {
     if (Entry{open, stream_number}.is_blocked()) push_entry(open, stream_number, 0);
   }
 
-  // Returns nullptr unless a member whose usage satisfies `is_eligible` has a batch.
+  // Returns nullptr unless a member whose usage satisfies `is_eligible` has a batch. A member that has failed
+  // it is skipped until resume_members, so the cost does not grow with the waiting members.
   SharedOpenBatch pop_batch(const auto& is_eligible) {
     const auto has_turn = [&](const MemberUsage* usage) { return is_eligible(*usage); };
-    while (const auto usage = turns_.pop_eligible_value(has_turn)) {
+    while (const auto usage = turns_.pop_value_and_suspend_keys(has_turn)) {
       // The oldest entry is never blocked.
       const Entry entry = streams_[*usage].pop_eligible_value(std::not_fn(&Entry::is_blocked)).value();
       if (std::exchange(entry.open->queue_number, std::nullopt)) return entry.open;
     }
     return nullptr;
+  }
+  void resume_members() { turns_.resume_keys(); }
+  // Returns nullptr if the queue is empty.
+  SharedOpenBatch pop_any_batch() {
+    resume_members();
+    return pop_batch([](const MemberUsage& /*usage*/) { return true; });
   }
 
  private:

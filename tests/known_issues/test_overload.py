@@ -1,4 +1,4 @@
-"""Waits under overload, in the simulator."""
+"""Waits and copies under overload, in the simulator."""
 
 import pytest
 
@@ -17,5 +17,15 @@ def run_scenario(name: str, failure_text: str) -> bool:
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a lagging origin only redirects its clients")
 def test_small_member_that_ignores_redirects_is_served():
-    assert run_scenario("controlled_overload_spares_member_that_ignores_redirects",
-                        "the small member has waited")
+    assert run_scenario("overload_spares_member_that_stays_at_a_slow_origin", "the small member has waited")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="shares are per origin")
+def test_small_members_of_a_crowded_origin_are_served() -> None:
+    assert run_scenario("overload_spares_members_of_a_crowded_origin", "the small member has waited")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a successor needs the position of the copy")
+@pytest.mark.parametrize("delay", ["a_stall", "slow_syncs"])
+def test_resubmission_on_another_stream_is_not_ordered(delay: str) -> None:
+    assert run_scenario(f"resubmission_during_{delay}_is_not_ordered", "the copy was ordered")

@@ -11,7 +11,7 @@ ResubmittingClient::ResubmittingClient(SimulatedCluster& cluster, size_t member_
       context_(cluster.get_context()),
       member_(format_member_name(member_index)),
       options_(options),
-      origin_(list_replica_ids(cluster.get_replicas()).at(member_index)) {}
+      origin_(options.origin ? *options.origin : list_replica_ids(cluster.get_replicas()).at(member_index)) {}
 
 void ResubmittingClient::set_transfers_per_second(int64_t rate) {
   transfers_per_second_ = rate;

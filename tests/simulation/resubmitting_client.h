@@ -9,7 +9,8 @@ struct ResubmissionOptions {
   Duration poll_interval = 500ms;
   std::optional<Duration> attempt_timeout;  // An attempt is cancelled after this time.
   size_t payload_bytes = 0;
-  bool changes_origin = false;  // Each resubmission goes to a random replica.
+  bool changes_origin = false;      // Each resubmission goes to a random replica.
+  std::optional<ReplicaId> origin;  // By default, the replica with the member's index.
 };
 
 // A member that ignores back pressure. It creates transfers at a set rate, resubmits each on a timer without

@@ -24,15 +24,20 @@ constexpr Duration max_small_member_latency =
     replica_count * int64_t{2 * CongestionWindow::max_floor_bytes / payload_bytes} * costs.signature_check;
 // The transfers of 200 ms.
 constexpr int64_t max_steady_backlog = base_rate / 5;
+constexpr size_t window_batch_count = CongestionWindow::max_floor_bytes / payload_bytes;
+
+void start_costed_cluster(Script& script) {
+  script.start_cluster(replica_count);
+  for (const ReplicaId replica : list_replica_ids(script.get_cluster().get_replicas()))
+    script.get_host(replica).set_operation_costs(costs);
+}
 
 class Workload {
  public:
   explicit Workload(Script& script, std::optional<Duration> attempt_timeout = {},
                     std::optional<bool> changes_origin = {})
       : script_(script) {
-    script.start_cluster(replica_count);
-    for (const ReplicaId replica : list_replica_ids(script.get_cluster().get_replicas()))
-      script.get_host(replica).set_operation_costs(costs);
+    start_costed_cluster(script);
     const ResubmissionOptions options{
         .attempt_timeout = attempt_timeout,
         .payload_bytes = payload_bytes,
@@ -151,6 +156,36 @@ class Workload {
   std::vector<std::shared_ptr<ResubmittingClient>> clients_;
 };
 
+// The members submit to one origin while nothing commits.
+void require_bounded_window(Script& script, size_t sender_count, size_t member_batch_count,
+                            Duration member_interval) {
+  script.get_options().replica.genesis.members = make_test_genesis(3, sender_count).members;
+  script.start_cluster(3);
+  const LogIndex initial_index = script.get_status(0).last_index;
+  script.drop_messages<CoSignature>(all_replicas);
+  size_t open_count = 0;
+  for (size_t index = 0; index < sender_count; ++index) {
+    const std::string member = format_member_name(index);
+    for (size_t number = 0; number < member_batch_count; ++number, ++open_count) {
+      const SharedBatch batch =
+          make_test_batch(member, {{.reference = std::to_string(number),
+                                    .created_at = script.get_cluster().get_context().get_wall_time(),
+                                    .debtor_account = member,
+                                    .payload = std::string(payload_bytes, 'x')}});
+      script.get_cluster().submit_batch(
+          1, batch, [&open_count](const SubmitUpdate& update) { open_count -= update.receipts.size(); },
+          /*may_forward=*/true);
+    }
+    script.run_for(member_interval);
+  }
+  script.run_for(20ms);
+  const LogIndex entry_count = script.get_status(0).last_index - initial_index;
+  require_condition(entry_count > window_batch_count && entry_count < 4 * window_batch_count,
+                    "the leader has appended {} entries", entry_count);
+  script.clear_message_rules();
+  script.wait_until([&] { return open_count == 0; });
+}
+
 }  // namespace
 
 LEMARK_SCENARIO(backlog_drains_after_every_burst, 2) {
@@ -225,8 +260,8 @@ LEMARK_SCENARIO(controlled_overload_spares_small_member, 2) {
   workload.finish_transfers();
 }
 
-// A known issue: the small member stays at its origin, which lags and redirects it.
-LEMARK_SCENARIO(DISABLED_controlled_overload_spares_member_that_ignores_redirects, 2) {
+// The small member stays at its origin, which must not fall behind the quorum.
+LEMARK_SCENARIO(controlled_overload_spares_member_that_ignores_redirects, 2) {
   Workload workload(script, std::nullopt, /*changes_origin=*/true);
   script.get_cluster().enable_admission_control();
   workload.require_service_under_overload(6s, peak_rate / replica_count / member_count / 2);
@@ -234,35 +269,49 @@ LEMARK_SCENARIO(DISABLED_controlled_overload_spares_member_that_ignores_redirect
   workload.finish_transfers();
 }
 
+// A known issue: the small member's origin is slower than the quorum, so it lags and redirects the member.
+LEMARK_SCENARIO(DISABLED_overload_spares_member_that_stays_at_a_slow_origin, 1) {
+  Workload workload(script, std::nullopt, /*changes_origin=*/false);
+  OperationCosts slow_costs = costs;
+  slow_costs.signature_check *= 2;
+  script.get_host(member_count - 1).set_operation_costs(slow_costs);
+  workload.require_service_under_overload(3s, peak_rate / replica_count / member_count / 2);
+  workload.finish_transfers();
+}
+
 // Each member sends almost half of the window while nothing commits, so none would have a queue.
 LEMARK_SCENARIO(shares_of_many_members_add_up_to_no_further_windows, 2) {
-  constexpr size_t sender_count = 16;
-  constexpr size_t window_batch_count = CongestionWindow::max_floor_bytes / payload_bytes;
-  script.get_options().replica.genesis.members = make_test_genesis(3, sender_count).members;
-  script.start_cluster(3);
-  const LogIndex initial_index = script.get_status(0).last_index;
-  script.drop_messages<CoSignature>(all_replicas);
-  size_t open_count = 0;
+  require_bounded_window(script, /*sender_count=*/16, /*member_batch_count=*/window_batch_count / 2 - 2,
+                         /*member_interval=*/5ms);
+}
+
+LEMARK_SCENARIO(first_batches_of_many_members_add_up_to_no_further_windows, 2) {
+  require_bounded_window(script, /*sender_count=*/5 * window_batch_count, /*member_batch_count=*/1,
+                         /*member_interval=*/100us);
+}
+
+// A known issue: each member of r2 offers less than an equal share of the ledger, but shares are per origin.
+LEMARK_SCENARIO(DISABLED_overload_spares_members_of_a_crowded_origin, 1) {
+  constexpr size_t sender_count = 20;
+  constexpr ReplicaId crowded_origin = replica_count - 1;
+  script.get_options().replica.genesis.members = make_test_genesis(replica_count, sender_count).members;
+  start_costed_cluster(script);
+  std::vector<std::shared_ptr<ResubmittingClient>> clients;
   for (size_t index = 0; index < sender_count; ++index) {
-    const std::string member = format_member_name(index);
-    for (size_t number = 0; number < window_batch_count / 2 - 2; ++number, ++open_count) {
-      const SharedBatch batch =
-          make_test_batch(member, {{.reference = std::to_string(number),
-                                    .created_at = script.get_cluster().get_context().get_wall_time(),
-                                    .debtor_account = member,
-                                    .payload = std::string(payload_bytes, 'x')}});
-      script.get_cluster().submit_batch(
-          1, batch, [&open_count](const SubmitUpdate& update) { open_count -= update.receipts.size(); },
-          /*may_forward=*/true);
-    }
-    script.run_for(5ms);
+    const auto origin = static_cast<ReplicaId>(std::min<size_t>(index, crowded_origin));
+    clients.push_back(std::make_shared<ResubmittingClient>(
+        script.get_cluster(), index, ResubmissionOptions{.payload_bytes = payload_bytes, .origin = origin}));
+    clients.back()->follow_redirects();
+    clients.back()->set_transfers_per_second(origin == crowded_origin ? peak_rate / sender_count - 1
+                                                                      : peak_rate / 2);
   }
-  script.run_for(20ms);
-  const LogIndex entry_count = script.get_status(0).last_index - initial_index;
-  require_condition(entry_count > window_batch_count && entry_count < 4 * window_batch_count,
-                    "the leader has appended {} entries", entry_count);
-  script.clear_message_rules();
-  script.wait_until([&] { return open_count == 0; });
+  script.run_for(3s);
+  for (const auto& client : clients) client->set_transfers_per_second(0);
+  for (const auto& client : clients) script.wait_until([&] { return client->get_unresolved_count() == 0; });
+  for (const auto& client : std::span(clients).subspan(crowded_origin)) {
+    require_condition(client->get_max_latency() < max_small_member_latency,
+                      "the small member has waited {} ms", client->get_max_latency() / 1ms);
+  }
 }
 
 LEMARK_SCENARIO(controlled_backlog_drains_after_outage, 2) {

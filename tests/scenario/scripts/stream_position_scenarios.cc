@@ -51,6 +51,18 @@ class PositionedSender {
   Timestamp created_at_ = 0;
 };
 
+// The copy is signed on another stream, whose next batch follows it.
+void require_no_ordered_copy(Script& script, PositionedSender& sender, const Completion& end_delay) {
+  const auto original = sender.submit_transfer(1, "original", {1, 1});
+  script.run_for(300ms);
+  LEMARK_REQUIRE(!original->final_update);
+  const std::array records{original, sender.submit_transfer(1, "original", {2, 1}),
+                           sender.submit_transfer(1, "successor", {2, 2, true})};
+  end_delay();
+  for (const auto& record : records) sender.wait_for_entry(record);
+  require_condition(script.get_counter("replay_sent_for_successor") == 0, "the copy was ordered");
+}
+
 }  // namespace
 
 LEMARK_SCENARIO(committed_replay_is_ordered_only_for_a_successor, 3) {
@@ -134,6 +146,38 @@ LEMARK_SCENARIO(origin_does_not_order_successors_of_a_refused_batch, 3) {
   script.clear_message_rules();
   for (const auto& record : records) sender.wait_for_entry(record);
   LEMARK_REQUIRE(script.get_counter("batch_refused_out_of_order") == 2);
+}
+
+// The batches wait in the queue of r1 during an election, and the first one times out.
+LEMARK_SCENARIO(origin_does_not_order_successors_of_a_cancelled_batch, 3) {
+  PositionedSender sender(script);
+  script.drop_messages<PreVoteRequest>(all_replicas);
+  script.crash_replicas(make_set({0}));
+  script.run_for(400ms);
+  sender.submit_transfer(1, "1", {1, 1})->cancel_request();
+  const std::array successors{sender.submit_transfer(1, "2", {1, 2, true}),
+                              sender.submit_transfer(1, "3", {1, 3, true})};
+  const auto unrelated = sender.submit_transfer(1, "unrelated", {2, 1});
+  script.clear_message_rules();
+  sender.wait_for_entry(unrelated);
+  for (const auto& record : successors) {
+    script.wait_until([&] { return record->final_update.has_value(); });
+    LEMARK_REQUIRE(record->final_update->skipped_transfers.at(0).reason == SkipReason::out_of_order);
+  }
+  LEMARK_REQUIRE(script.get_counter("batch_sent_in_vain") == 0);
+}
+
+// These two are known issues.
+LEMARK_SCENARIO(DISABLED_resubmission_during_a_stall_is_not_ordered, 1) {
+  PositionedSender sender(script);
+  script.drop_messages<CoSignature>(all_replicas);
+  require_no_ordered_copy(script, sender, [&] { script.clear_message_rules(); });
+}
+
+LEMARK_SCENARIO(DISABLED_resubmission_during_slow_syncs_is_not_ordered, 1) {
+  PositionedSender sender(script);
+  for (const ReplicaId replica : {1, 2}) script.get_host(replica).get_queues().set_sync_delay(200ms);
+  require_no_ordered_copy(script, sender, [] {});
 }
 
 }  // namespace lemark::simulation

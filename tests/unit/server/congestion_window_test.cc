@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include <deque>
+#include <random>
+
 namespace lemark {
 namespace {
 
@@ -73,6 +76,59 @@ TEST_F(CongestionWindowTest, OriginWithALongLatencyKeepsAShareOfTheLedger) {
     window_.update_limit(sample_);
   }
   EXPECT_NEAR(window_.get_limit_bytes(), 140e6 / 7 * (0.020 + 0.050), 1000);
+}
+
+// Batches pass three stages in 1 ms steps. Each stage is preempted for a third of the time, in pauses of 40
+// ms.
+TEST_F(CongestionWindowTest, LimitCoversJitterOfPreemptedStages) {
+  constexpr size_t batch_bytes = 50'000;
+  constexpr size_t stage_batches_per_step = 3;
+  constexpr Duration pause_duration = 40ms;
+  constexpr Duration duration = 20s;
+  std::mt19937 random(1);
+  std::array<std::deque<Duration>, 4> send_times;  // Per stage, and then in the network.
+  std::array<Duration, 3> resume_times{};
+  size_t in_flight_bytes = 0;
+  sample_ = {.network_latency = 20ms, .demand_bytes = backlog_bytes};
+  std::deque<Duration> commit_times;
+  for (Duration now{}; now < duration; now += 1ms) {
+    for (; in_flight_bytes < window_.get_limit_bytes(); in_flight_bytes += batch_bytes)
+      send_times.front().push_back(now);
+    for (size_t stage = 0; stage < resume_times.size(); ++stage) {
+      if (now >= resume_times[stage] && random() % (2 * pause_duration / 1ms) == 0)
+        resume_times[stage] = now + pause_duration;
+      if (now < resume_times[stage]) continue;
+      for (size_t count = std::min(stage_batches_per_step, send_times[stage].size()); count > 0; --count) {
+        send_times[stage + 1].push_back(send_times[stage].front());
+        send_times[stage].pop_front();
+      }
+    }
+    commit_times.resize(send_times.back().size(), now + sample_.network_latency);
+    for (; !commit_times.empty() && commit_times.front() <= now; commit_times.pop_front()) {
+      window_.record_latency(now - send_times.back().front());
+      send_times.back().pop_front();
+      in_flight_bytes -= batch_bytes;
+      sample_.ledger_bytes = sample_.committed_bytes += batch_bytes;
+    }
+    sample_.time = now;
+    if (now % 10ms == 0ms) window_.update_limit(sample_);
+  }
+  // In MB/s. Each stage can pass 100, and a limit that ignores jitter gives 59.
+  EXPECT_GE(sample_.committed_bytes / duration.count(), 70);
+}
+
+// The ledger commits 10 MB/s, and this origin's latency is too short to count as congestion.
+TEST_F(CongestionWindowTest, BacklogLowersTheFloorOnlyWhileBatchesCommit) {
+  sample_ = {.demand_bytes = backlog_bytes, .voter_count = 5};
+  for (; sample_.time < 1s; sample_.time += 10ms) window_.update_limit(sample_);
+  EXPECT_EQ(window_.get_limit_bytes(), CongestionWindow::max_floor_bytes);
+  for (; sample_.time < 2s; sample_.time += 10ms) {
+    sample_.committed_bytes += 20'000;
+    sample_.ledger_bytes += 100'000;
+    window_.record_latency(40ms);
+    window_.update_limit(sample_);
+  }
+  EXPECT_NEAR(window_.get_limit_bytes(), 10e6 / 3 * 0.080, 1000);
 }
 
 TEST_F(CongestionWindowTest, LastingDemandIsNoBurst) {

@@ -34,6 +34,26 @@ TEST_F(OriginQueueTest, StreamsShareOnlyTheTurnsOfTheirMember) {
   EXPECT_EQ(pop_references(), "a1u2b3c");
 }
 
+TEST_F(OriginQueueTest, WaitingMembersAreTestedOnceUntilTheyResume) {
+  std::vector<MemberUsage> waiting_members(200);
+  for (MemberUsage& member : waiting_members) push_batch(member, 0, 'w');
+  size_t test_count = 0;
+  const auto is_eligible = [&](const MemberUsage& usage) {
+    ++test_count;
+    return &usage == members_.data();
+  };
+  constexpr size_t batch_count = 100;
+  for (size_t count = 0; count < batch_count; ++count) {
+    const auto open = push_batch(members_[0], 0, 'a');
+    EXPECT_EQ(queue_.pop_batch(is_eligible), open);
+    EXPECT_EQ(queue_.pop_batch(is_eligible), nullptr);
+  }
+  EXPECT_EQ(test_count, waiting_members.size() + batch_count);
+  EXPECT_FALSE(queue_.empty());
+  queue_.resume_members();
+  EXPECT_EQ(pop_references(), std::string(waiting_members.size(), 'w'));
+}
+
 TEST_F(OriginQueueTest, BatchStaysBehindRetryOnItsStream) {
   push_batch(members_[0], 0, 'a');
   push_batch(members_[0], 0, 'b');
