@@ -236,14 +236,22 @@ void HistoryBackfill::advance_attempt() {
   if (has_space && !is_assigned && !attempt.is_finding_start && attempt.tasks.size() < task_count_limit) {
     find_next_segment();
   }
+  const bool may_fetch = attempt.is_log || attempt.is_repair || !is_log_catching_up();
   for (Task& task : attempt.tasks) {
     if (!task.is_building && !task.fetched_frames.empty()) build_frames(task);
-    if (!task.is_fetching && task.fetched_frames.empty() && task.fetch_index <= task.range.last_index) {
+    if (may_fetch && !task.is_fetching && task.fetched_frames.empty() &&
+        task.fetch_index <= task.range.last_index) {
       fetch_frames(task);
     }
   }
   if (attempt.is_installing || attempt.tasks.empty()) return;
   if (!attempt.tasks.front().is_building && attempt.tasks.front().rebuild->is_complete()) install_segment();
+}
+
+// The log and the backfill share the link. With half of it, the log might never catch up.
+bool HistoryBackfill::is_log_catching_up() const {
+  return backlog_monitor_.is_lagging(runtime_.get_self()) &&
+         runtime_.get_time() - runtime_.status.receiver.append_time < base_request_timeout;
 }
 
 Duration HistoryBackfill::get_request_timeout() const {

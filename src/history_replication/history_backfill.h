@@ -11,6 +11,7 @@
 #include "history_replication/history_indexer.h"
 #include "history_replication/result_confirmation.h"
 #include "ledger/ledger.h"
+#include "liveness/backlog_monitor.h"
 #include "pipeline/log_writer.h"
 #include "protocol/configuration_chain.h"
 #include "runtime/runtime.h"
@@ -24,7 +25,8 @@ class HistoryBackfill : public Component {
  public:
   HistoryBackfill(Runtime& runtime, const Ledger& ledger, const ConfigurationChain& configurations,
                   LogWriter& log_writer, const History& history, HistoryIndexer& history_indexer,
-                  HistoryExchange& history_exchange, const CatalogAdopter& catalog_adopter)
+                  HistoryExchange& history_exchange, const CatalogAdopter& catalog_adopter,
+                  const BacklogMonitor& backlog_monitor)
       : Component(runtime),
         ledger_(ledger),
         configurations_(configurations),
@@ -33,6 +35,7 @@ class HistoryBackfill : public Component {
         history_indexer_(history_indexer),
         history_exchange_(history_exchange),
         catalog_adopter_(catalog_adopter),
+        backlog_monitor_(backlog_monitor),
         result_confirmation_(runtime, configurations, history_exchange) {}
 
   // True if every source has failed twice for every range since the last installed segment.
@@ -82,6 +85,7 @@ class HistoryBackfill : public Component {
   void fetch_frames(Task& task);
   void build_frames(Task& task);
   void install_segment();
+  bool is_log_catching_up() const;
   Duration get_request_timeout() const;
 
   // Wraps the handler of an operation's result. An Error from either fails the attempt, and the result
@@ -98,6 +102,7 @@ class HistoryBackfill : public Component {
   HistoryIndexer& history_indexer_;
   HistoryExchange& history_exchange_;
   const CatalogAdopter& catalog_adopter_;
+  const BacklogMonitor& backlog_monitor_;
   ResultConfirmation result_confirmation_;
 
   std::optional<Attempt> attempt_;

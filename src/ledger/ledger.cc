@@ -130,6 +130,10 @@ void Ledger::restore_account(std::string_view name, std::string_view currency, A
 
 void Ledger::restore_table_piece(ByteView piece) { state_->tables.restore_piece(piece); }
 
+void Ledger::restore_sealed_segment(RecordTable<RecentUse> segment) {
+  state_->tables.recent_uses.insert_sealed_segment(std::move(segment));
+}
+
 void Ledger::set_limits(const ExecutionLimits& limits) { state_->tables.limits = limits; }
 
 void Ledger::finish_restore() {

@@ -81,7 +81,8 @@ class Ledger {
  public:
   // Starts with the genesis entry. `hash_seed` keys the hash tables and affects no result.
   Ledger(const Configuration& genesis, uint64_t hash_seed);
-  // Starts at a snapshot. Restore each of its accounts and table pieces, then call finish_restore.
+  // Starts at a snapshot. Restore each of its accounts, table pieces and sealed segments, then call
+  // finish_restore.
   Ledger(const LedgerSummary& summary, SharedStoredReferences references, uint64_t hash_seed);
   Ledger(Ledger&&) noexcept;
   Ledger& operator=(Ledger&&) noexcept;
@@ -89,6 +90,8 @@ class Ledger {
 
   void restore_account(std::string_view name, std::string_view currency, AccountBalance balance);
   void restore_table_piece(ByteView piece);
+  // Takes each result of decode_sealed_segment, oldest first. Its hash seed is that of the ledger.
+  void restore_sealed_segment(RecordTable<RecentUse> segment);
   void finish_restore();
   // For tests. Call it before the first execute_frame, with the same value on every replica.
   void set_limits(const ExecutionLimits& limits);

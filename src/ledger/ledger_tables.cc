@@ -92,7 +92,6 @@ void LedgerTables::restore_piece(ByteView piece) {
   ByteReader reader(piece);
   const auto table_number = reader.read_value<TableNumber>();
   if (table_number == recent_uses_table_number) {
-    if (recent_uses.get_segment(0).get_records().size() > 0) recent_uses.seal_segment();
     return decode_records(recent_uses.get_segment(0), reader.get_remaining(),
                           [&](uint64_t hash, const RecentUse& use) { recent_uses.store_record(hash, use); });
   }

@@ -55,7 +55,8 @@ struct LedgerTables {
   TableSnapshot capture_snapshot(LogIndex last_index);
   // Call it once the stored references have the changes of the oldest TableSnapshot.
   void remove_stored_segments();
-  // Takes each TablePiece of a snapshot, in order. Throws Error(invalid_argument) if its table is unknown.
+  // Takes each TablePiece of a snapshot but the sealed segments, in order. Throws Error(invalid_argument) if
+  // its table is unknown.
   void restore_piece(ByteView piece);
 
   ExecutionLimits limits;

@@ -1,5 +1,7 @@
 #include "ledger/matching_horizon.h"
 
+#include "ledger/table_snapshot.h"
+
 namespace lemark {
 namespace {
 
@@ -11,6 +13,16 @@ constexpr uint64_t segment_end_key = UINT64_MAX;
 LogIndex get_segment_end_index(const RecordTable<RecentUse>& segment) {
   const RecentUse* end = segment.find_record(segment.hash_key(segment_end_key), segment_end_key);
   return end != nullptr ? end->index : 0;
+}
+
+RecordTable<RecentUse> decode_sealed_segment(ByteView piece, uint64_t hash_seed) {
+  ByteReader reader(piece);
+  if (const auto number = reader.read_value<TableNumber>(); number != recent_uses_table_number)
+    throw_error(ErrorCode::invalid_argument, "table {} has no sealed segments", number);
+  RecordTable<RecentUse> segment(hash_seed, piece.size() / sizeof(RecentUse));
+  decode_records(segment, reader.get_remaining(),
+                 [&](uint64_t hash, const RecentUse& use) { segment.store_record(hash, use); });
+  return segment;
 }
 
 bool MatchingHorizon::extends_beyond(size_t age, LogIndex index) const {

@@ -28,6 +28,9 @@ struct RecentUse {
 // The snapshot point that has sealed `segment`, or 0.
 LogIndex get_segment_end_index(const RecordTable<RecentUse>& segment);
 
+// `piece` is a TableNumber, and then the records. Throws Error(invalid_argument).
+RecordTable<RecentUse> decode_sealed_segment(ByteView piece, uint64_t hash_seed);
+
 // Tells whether an entry that concerns a payment has executed since its sender searched history. It knows
 // only the last horizon_entry_count entries, so its memory is bounded, and it expires whole segments.
 class MatchingHorizon {

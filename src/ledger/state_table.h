@@ -86,6 +86,10 @@ class StateTable {
     segments_.push_back(std::make_shared<Segment>(hash_seed_, get_segment(0).get_records().size()));
     return share_segment(1);
   }
+  // Only for a restore. `segment` is newer than the other sealed ones, and has the same hash seed.
+  void insert_sealed_segment(Segment segment) {
+    segments_.insert(std::prev(segments_.end()), std::make_shared<Segment>(std::move(segment)));
+  }
   // The oldest segments, which are sealed in the committed state.
   size_t count_removable_segments() const { return committed_.segment_count - removed_segment_count_ - 1; }
   void remove_oldest_segment() {

@@ -256,6 +256,7 @@ void FrameReceiver::make_progress() {
   }
   if (find_next_frame() == nullptr) subscription_.last_idle_time = runtime_.get_time();
   status_.is_backlogged = is_backlogged();
+  status_.is_behind = log_.get_highest_certified_id() > consensus_.get_last_id();
 }
 
 }  // namespace lemark

@@ -246,6 +246,7 @@ void FrameReceiver::append_frame(const IncomingFrame& incoming) {
   if (frame.proposal) certifier_.apply_certificates();
 
   stall_count_ = 0;
+  status_.append_time = runtime_.get_time();
   restart_frame_wait();
   subscription_.appended_index = frame.header.get_last_id().index;
   subscription_.queued_bytes -= frame.encoded.size();

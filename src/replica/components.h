@@ -167,9 +167,9 @@ struct ReplicaComponents final {
                            frame_log,      proposer, snapshotter};
   PieceScrub piece_scrub{runtime, ledger, snapshotter};
   SnapshotSender snapshot_sender{runtime, messenger, snapshotter};
-  SnapshotFetcher snapshot_fetcher{runtime,        status.fetch,   consensus,        configurations,
-                                   messenger,      leader_monitor, input_monitor,    log_writer,
-                                   frame_receiver, snapshotter,    bandwidth_monitor};
+  SnapshotFetcher snapshot_fetcher{runtime,   status.fetch,   consensus,     configurations,
+                                   messenger, leader_monitor, input_monitor, log_writer,
+                                   frame_log, frame_receiver, snapshotter,   bandwidth_monitor};
   HistoryIndexer history_indexer{runtime,    ledger,  consensus, configurations, log,
                                  log_writer, history, frame_log, snapshotter};
   HistoryVerifier history_verifier{runtime, consensus, history};
@@ -182,8 +182,9 @@ struct ReplicaComponents final {
   CatalogAdopter catalog_adopter{runtime, configurations, messenger, history, shared_catalog};
   CatalogCertifier catalog_certifier{runtime, configurations, messenger,
                                      signer,  shared_catalog, catalog_adopter};
-  HistoryBackfill history_backfill{runtime, ledger,          configurations,   log_writer,
-                                   history, history_indexer, history_exchange, catalog_adopter};
+  HistoryBackfill history_backfill{runtime,          ledger,          configurations,
+                                   log_writer,       history,         history_indexer,
+                                   history_exchange, catalog_adopter, backlog_monitor};
   LogReplay log_replay{runtime,      ledger,      consensus,       signatures, leader_monitor,
                        log,          certifier,   election,        log_writer, frame_log,
                        replay_check, snapshotter, snapshot_fetcher};

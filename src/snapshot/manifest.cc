@@ -28,17 +28,21 @@ void visit_later_fields(auto& manifest, const auto& visit_fields) {
 
 }  // namespace
 
-void Manifest::visit_pieces(const std::function<void(const PieceId&)>& visit_piece) const {
+void Manifest::visit_resident_pieces(const std::function<void(const PieceId&)>& visit_piece) const {
   std::ranges::for_each(link_pieces, visit_piece);
   for (const AccountGroupDescriptor& group : account_groups) {
     visit_piece(group.names);
     visit_piece(group.balances);
   }
+  for (const TablePiece& piece : table_pieces) visit_piece(piece.id);
+}
+
+void Manifest::visit_pieces(const std::function<void(const PieceId&)>& visit_piece) const {
+  visit_resident_pieces(visit_piece);
   for (const RunDescriptor& run : references.runs) {
     visit_piece(run.records);
     visit_piece(run.filter);
   }
-  for (const TablePiece& piece : table_pieces) visit_piece(piece.id);
   std::ranges::for_each(keys.pieces, visit_piece);
   for (const KeyRunDescriptor& run : *keys.runs) visit_piece(run.piece.id);
 }

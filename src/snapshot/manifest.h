@@ -36,6 +36,8 @@ struct Manifest {
   // Both omit the manifest itself, and the runs of `keys` until those are loaded.
   void visit_pieces(const std::function<void(const PieceId&)>& visit_piece) const;
   std::set<PieceId> list_pieces() const;
+  // The pieces whose content the ledger keeps in memory: links, accounts and tables.
+  void visit_resident_pieces(const std::function<void(const PieceId&)>& visit_piece) const;
   static auto tie_fields(auto& self) {
     return std::tie(self.log, self.summary, self.account_groups, self.references);
   }

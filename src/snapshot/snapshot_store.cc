@@ -156,22 +156,47 @@ std::vector<PieceId> SnapshotStore::list_missing_pieces(const Snapshot& snapshot
   return pieces_.list_missing_pieces(snapshot.manifest.list_pieces());
 }
 
-LoadedSnapshot SnapshotStore::load_snapshot(const SharedSnapshot& snapshot, uint64_t hash_seed) const {
+void SnapshotStore::require_all_pieces(const Snapshot& snapshot) const {
+  if (const size_t count = list_missing_pieces(snapshot).size(); count > 0) {
+    throw_error(ErrorCode::not_found, "snapshot at index {} lacks {} pieces", snapshot.id.last_id.index,
+                count);
+  }
+}
+
+LoadedSnapshot SnapshotStore::load_snapshot(const SharedSnapshot& snapshot, uint64_t hash_seed,
+                                            const ParallelLoop& run_loop) const {
+  require_all_pieces(*snapshot);
+  return load_resident_state(snapshot, hash_seed, run_loop);
+}
+
+LoadedSnapshot SnapshotStore::load_resident_state(const SharedSnapshot& snapshot, uint64_t hash_seed,
+                                                  const ParallelLoop& run_loop) const {
   Manifest manifest = snapshot->manifest;
   LEMARK_CHECK(manifest.keys.is_loaded(), "the key directory of the snapshot at index {} is not loaded",
                snapshot->id.last_id.index);
-  if (const size_t count = list_missing_pieces(*snapshot).size(); count > 0) {
-    throw_error(ErrorCode::not_found, "snapshot at index {} lacks {} pieces", snapshot->id.last_id.index,
-                count);
-  }
   load_links(manifest, snapshot->manifest.summary.configuration_state.history, create_piece_reader());
   // Loading every filter can take longer than the interval between snapshots.
   RunTree runs(pieces_, manifest.references, builder_state_.runs.list_runs());
   KeyLevels keys(pieces_, *manifest.keys.runs, manifest.keys.cursors, builder_state_.keys.list_runs());
   Ledger ledger(manifest.summary, std::make_shared<SnapshotReferences>(snapshot, runs, keys), hash_seed);
-  AccountImage accounts(pieces_, manifest.account_groups, ledger);
-  TableImage tables(pieces_, manifest.table_pieces,
-                    [&](ByteView piece) { ledger.restore_table_piece(piece); });
+  AccountImage accounts;
+  TableImage tables;
+  std::vector<PieceId> segment_pieces;
+  for (const TablePiece& piece : manifest.table_pieces) {
+    if (piece.is_sealed_segment()) segment_pieces.push_back(piece.id);
+  }
+  // The sealed segments can be most of the state, and each has its own index.
+  std::vector<RecordTable<RecentUse>> segments(segment_pieces.size(), RecordTable<RecentUse>(hash_seed));
+  run_loop(1 + segments.size(), [&](size_t index) {
+    if (index > 0) {
+      segments[index - 1] = decode_sealed_segment(pieces_.read_piece(segment_pieces[index - 1]), hash_seed);
+      return;
+    }
+    accounts = AccountImage(pieces_, manifest.account_groups, ledger);
+    tables = TableImage(pieces_, manifest.table_pieces,
+                        [&](ByteView piece) { ledger.restore_table_piece(piece); });
+  });
+  for (RecordTable<RecentUse>& segment : segments) ledger.restore_sealed_segment(std::move(segment));
   ledger.finish_restore();
   return {std::move(ledger),
           {snapshot, std::move(accounts), std::move(runs), std::move(keys), std::move(tables)}};

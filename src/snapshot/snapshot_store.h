@@ -1,5 +1,6 @@
 #pragma once
 
+#include "common/parallel_loop.h"
 #include "snapshot/manifest.h"
 #include "snapshot/run_tree.h"
 
@@ -70,8 +71,14 @@ class SnapshotStore {
   // Extends a result of add_manifest by the runs of permanent keys. Requires the pieces of its KeyDirectory.
   CertifiedSnapshot load_key_directory(const CertifiedSnapshot& certified);
   std::vector<PieceId> list_missing_pieces(const Snapshot& snapshot) const;
+  // Throws Error(not_found) unless list_missing_pieces is empty.
+  void require_all_pieces(const Snapshot& snapshot) const;
   // Throws an Error if a piece is missing, or one of accounts is corrupt. Runs are verified on use.
-  LoadedSnapshot load_snapshot(const SharedSnapshot& snapshot, uint64_t hash_seed) const;
+  LoadedSnapshot load_snapshot(const SharedSnapshot& snapshot, uint64_t hash_seed,
+                               const ParallelLoop& run_loop = run_serial_loop) const;
+  // The same, but it needs only the pieces of Manifest::visit_resident_pieces. Lookups need the rest.
+  LoadedSnapshot load_resident_state(const SharedSnapshot& snapshot, uint64_t hash_seed,
+                                     const ParallelLoop& run_loop) const;
 
   // Makes `certified` the snapshot that read_certified returns, durably, unless that is a
   // later one. Requires all of its pieces.

@@ -86,6 +86,10 @@ ByteView TableImage::Page::get_records() const {
 TableImage::TableImage(const PieceStore& store, const std::vector<TablePiece>& table_pieces,
                        const std::function<void(ByteView)>& restore_piece) {
   for (const TablePiece& piece : table_pieces) {
+    if (piece.is_sealed_segment()) {
+      segment_pieces_.push_back(piece);
+      continue;
+    }
     const Bytes content = store.read_piece(piece.id);
     restore_piece(content);
     if (const auto number = ByteReader(content).read_value<TableNumber>();

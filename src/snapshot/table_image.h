@@ -12,6 +12,7 @@ struct TablePiece {
   PieceId id;
   LogIndex end_index = 0;  // Identifies a sealed segment, and is otherwise 0.
 
+  bool is_sealed_segment() const { return end_index != 0; }
   bool operator==(const TablePiece&) const = default;
   static auto tie_fields(auto& self) { return std::tie(self.id, self.end_index); }
 };
@@ -25,7 +26,8 @@ class TableImage {
   static constexpr size_t max_page_bytes = size_t{1} << 20;
 
   TableImage() = default;
-  // Reads `table_pieces`, which is a result of apply_delta, and passes each to `restore_piece`.
+  // Reads `table_pieces`, which is a result of apply_delta, and passes each to `restore_piece`. It leaves
+  // the sealed segments to the caller.
   TableImage(const PieceStore& store, const std::vector<TablePiece>& table_pieces,
              const std::function<void(ByteView)>& restore_piece);
 

@@ -16,8 +16,8 @@ constexpr int max_retry_doubling_count = 4;
 constexpr size_t min_reduced_chunk_bytes = size_t{16} << 10;
 // One connection between machines carries about 230 MB/s, so more senders would exceed a disk's rate.
 constexpr size_t max_sender_count = 4;
-// Bounds the downloaded pieces that wait for the disk.
-constexpr size_t max_running_job_count = 6;
+// Bounds the downloaded pieces that wait for the disk. One job can be the load of the ledger.
+constexpr size_t max_running_job_count = 7;
 
 }  // namespace
 
@@ -28,7 +28,7 @@ void SnapshotFetcher::make_progress() {
 }
 
 LogIndex SnapshotFetcher::get_target_index() const {
-  if (!download_ || !download_->certified || download_->is_repair) return 0;
+  if (!download_ || !download_->has_plan() || download_->is_repair) return 0;
   return download_->certified->snapshot->id.last_id.index;
 }
 
@@ -40,19 +40,24 @@ bool SnapshotFetcher::lacks_entry(EntryId id) const {
   return id.index > consensus_.get_commit_id().index && !consensus_.get_terms().holds_entry(id);
 }
 
+uint64_t SnapshotFetcher::count_skipped_entries(LogIndex snapshot_index) const {
+  return snapshot_index - std::min(snapshot_index, consensus_.get_last_id().index);
+}
+
+bool SnapshotFetcher::is_replication_stalled() const {
+  return runtime_.get_time() - last_commit_time_ >
+         runtime_.options.election_timeout * timeouts::replication_stall;
+}
+
 bool SnapshotFetcher::should_fetch(LogIndex snapshot_index) const {
   // The pieces would use up the reserve, without which the replica can neither run nor archive.
   if (!log_writer_.has_space_for_writes()) return false;
   if (const auto required_index = log_writer_.get_required_snapshot_index())
     return snapshot_index >= *required_index;
-  const LogIndex last_index = consensus_.get_last_id().index;
-  if (snapshot_index > last_index &&
-      snapshot_index - last_index >= runtime_.options.snapshots.catch_up_entry_count) {
+  const uint64_t entry_count = count_skipped_entries(snapshot_index);
+  if (entry_count >= runtime_.options.snapshots.catch_up_entry_count && policy_.should_fetch(entry_count))
     return true;
-  }
-  return snapshot_index > consensus_.get_commit_id().index &&
-         runtime_.get_time() - last_commit_time_ >
-             runtime_.options.election_timeout * timeouts::replication_stall;
+  return snapshot_index > consensus_.get_commit_id().index && is_replication_stalled();
 }
 
 // Prefers a source that has not failed, then one in the same site, then one that does not lead.
@@ -162,10 +167,11 @@ void SnapshotFetcher::handle_message(const Cause& cause, const SnapshotChunk& me
   for (AssembledPiece& piece : download_->assembler.take_complete_pieces()) {
     if (!download_->has_piece_list) return store_manifest(std::move(piece));
     runtime_.environment.increment_counter("snapshot_piece_fetched");
-    submit_download_job(JobQueue::history, cause.sender, [piece = std::move(piece)](SnapshotStore& store) {
-      store.get_pieces().write_piece(piece.id, piece.verify_content());
-      return Completion();
-    });
+    submit_download_job(JobQueue::history, cause.sender,
+                        [this, piece = std::move(piece)](SnapshotStore& store) -> Completion {
+                          store.get_pieces().write_piece(piece.id, piece.verify_content());
+                          return [this, id = piece.id] { download_->unstored_resident_pieces.erase(id); };
+                        });
   }
   continue_download();
 }
@@ -201,8 +207,8 @@ Completion SnapshotFetcher::plan_requests(SnapshotStore& store, CertifiedSnapsho
   const PieceStore& pieces = store.get_pieces();
   const auto list_missing_pieces = [&](const std::set<PieceId>& ids) {
     const std::vector<PieceId> unverified = pieces.list_unverified_pieces(ids);
-    runtime_.environment.run_parallel_loop(unverified.size(), unverified.size() / 2,
-                                           [&](size_t index) { pieces.verify_piece(unverified[index]); });
+    snapshotter_.create_parallel_loop()(unverified.size(),
+                                        [&](size_t index) { pieces.verify_piece(unverified[index]); });
     return pieces.list_missing_pieces(ids);
   };
   std::vector<PieceId> missing_pieces;
@@ -213,15 +219,39 @@ Completion SnapshotFetcher::plan_requests(SnapshotStore& store, CertifiedSnapsho
   if (missing_pieces.empty())
     missing_pieces = list_missing_pieces(certified.snapshot->manifest.list_pieces());
   return [this, certified, missing_pieces] {
+    if (certified.snapshot->manifest.keys.is_loaded()) return follow_plan(certified, missing_pieces);
     download_->certified = certified;
     request_pieces(missing_pieces);
-    if (!certified.snapshot->manifest.keys.is_loaded()) return;
-    partial_snapshot_ = certified.snapshot;
-    remove_abandoned_pieces();
-    spdlog::info("fetching {} pieces of the snapshot at index {} from {} and {} more peers",
-                 missing_pieces.size(), certified.snapshot->id.last_id.index,
-                 format_replica_name(download_->cause.sender), download_->senders.size() - 1);
   };
+}
+
+void SnapshotFetcher::follow_plan(const CertifiedSnapshot& certified, std::vector<PieceId> missing_pieces) {
+  const LogIndex index = certified.snapshot->id.last_id.index;
+  uint64_t missing_bytes = 0;
+  for (const PieceId& id : missing_pieces) missing_bytes += id.size;
+  policy_.set_missing_bytes(missing_bytes);
+  if (!snapshotter_.is_repairing() && !log_writer_.get_required_snapshot_index() &&
+      !is_replication_stalled() && !policy_.should_fetch(count_skipped_entries(index))) {
+    spdlog::info("replicating the log instead of {} bytes of the snapshot at index {}", missing_bytes, index);
+    runtime_.environment.increment_counter("snapshot_declined");
+    return finish_download();
+  }
+  download_->certified = certified;
+  std::set<PieceId>& resident_pieces = download_->unstored_resident_pieces;
+  const std::set<PieceId> missing_set(missing_pieces.begin(), missing_pieces.end());
+  certified.snapshot->manifest.visit_resident_pieces([&](const PieceId& id) {
+    if (missing_set.contains(id)) resident_pieces.insert(id);
+  });
+  // One sender supplies a whole piece, so a large one at the end would leave the others idle.
+  std::ranges::stable_sort(missing_pieces, std::greater(), [&](const PieceId& id) {
+    return std::pair(resident_pieces.contains(id), id.size);
+  });
+  request_pieces(missing_pieces);
+  partial_snapshot_ = certified.snapshot;
+  remove_abandoned_pieces();
+  spdlog::info("fetching {} pieces ({} bytes) of the snapshot at index {} from {} and {} more peers",
+               missing_pieces.size(), missing_bytes, index, format_replica_name(download_->cause.sender),
+               download_->senders.size() - 1);
 }
 
 // The leader's uplink carries the live frames, so it sends pieces only if it is the source.
@@ -251,9 +281,11 @@ void SnapshotFetcher::continue_download() {
   };
   send_requests(download.cause.sender);  // It is the nearest, and is sure to have every piece.
   for (const auto& [replica, sender] : download.senders) send_requests(replica);
+  if (download.has_plan() && download.unstored_resident_pieces.empty() && !download.is_load_started)
+    load_snapshot();
   if (!download.has_piece_list || !download.assembler.is_finished() || download.running_job_count > 0) return;
   if (!download.certified) return finish_download();
-  if (download.certified->snapshot->manifest.keys.is_loaded()) return load_snapshot();
+  if (download.has_plan()) return save_snapshot();
   submit_download_job(JobQueue::snapshot, download.cause.sender,
                       [this, certified = *download.certified](SnapshotStore& store) {
                         return plan_requests(store, certified);
@@ -261,25 +293,37 @@ void SnapshotFetcher::continue_download() {
 }
 
 void SnapshotFetcher::load_snapshot() {
+  download_->is_load_started = true;
   submit_download_job(
       JobQueue::snapshot, download_->cause.sender,
-      [this, certified = *download_->certified, is_repair = download_->is_repair,
+      [this, snapshot = download_->certified->snapshot,
        hash_seed = runtime_.environment.draw_random_number()](SnapshotStore& store) -> Completion {
-        const auto loaded =
-            std::make_shared<LoadedSnapshot>(store.load_snapshot(certified.snapshot, hash_seed));
-        if (const uint8_t version = certified.snapshot->manifest.summary.manifest_version; version > 1)
-          runtime_.environment.record_format_version(version);
-        if (!is_repair) store.save_certified(certified);
-        return [this, certified, loaded, is_repair] {
-          const Cause cause = download_->cause;
-          finish_download();
-          if (is_repair) {
-            snapshotter_.replace_builds(certified.snapshot, std::move(*loaded));
-          } else if (lacks_entry(certified.snapshot->id.last_id)) {
-            snapshotter_.install_snapshot(certified, std::move(*loaded), cause);
-          }
-        };
+        const auto loaded = std::make_shared<LoadedSnapshot>(
+            store.load_resident_state(snapshot, hash_seed, snapshotter_.create_parallel_loop()));
+        return [this, loaded] { download_->loaded = loaded; };
       });
+}
+
+void SnapshotFetcher::save_snapshot() {
+  submit_download_job(JobQueue::snapshot, download_->cause.sender,
+                      [this, certified = *download_->certified, is_repair = download_->is_repair,
+                       loaded = download_->loaded](SnapshotStore& store) -> Completion {
+                        store.require_all_pieces(*certified.snapshot);
+                        if (const uint8_t version = certified.snapshot->manifest.summary.manifest_version;
+                            version > 1)
+                          runtime_.environment.record_format_version(version);
+                        if (!is_repair) store.save_certified(certified);
+                        return [this, certified, loaded, is_repair] {
+                          const Cause cause = download_->cause;
+                          finish_download();
+                          if (is_repair) {
+                            snapshotter_.replace_builds(certified.snapshot, std::move(*loaded));
+                          } else if (lacks_entry(certified.snapshot->id.last_id)) {
+                            policy_.record_installation();
+                            snapshotter_.install_snapshot(certified, std::move(*loaded), cause);
+                          }
+                        };
+                      });
 }
 
 // The rest of an unusable snapshot stays, since its missing piece may yet be supplied.
@@ -399,6 +443,8 @@ void SnapshotFetcher::handle_tick() {
       std::ranges::none_of(sources_, [&](const auto& entry) { return entry.second.index > commit_index; });
   if (std::exchange(observed_commit_index_, commit_index) != commit_index || is_up_to_date)
     last_commit_time_ = now;
+  if (runtime_.status.receiver.is_backlogged) policy_.record_backlog();
+  if (is_up_to_date && !runtime_.status.receiver.is_behind) policy_.finish_catch_up();
   last_commit_time_ = std::max(last_commit_time_, frame_receiver_.get_input_time());
   if (partial_snapshot_ && partial_snapshot_->id.last_id.index <= commit_index) partial_snapshot_ = nullptr;
   const bool lacks_space = !is_up_to_date && !log_writer_.has_space_for_writes();

@@ -12,6 +12,7 @@
 #include "runtime/runtime.h"
 #include "snapshot/piece_assembler.h"
 #include "snapshot/snapshot_store.h"
+#include "snapshot_replication/catch_up_policy.h"
 #include "snapshot_replication/snapshotter.h"
 #include "wire/messages.h"
 
@@ -28,7 +29,7 @@ class SnapshotFetcher : public Component {
   SnapshotFetcher(Runtime& runtime, SnapshotFetchStatus& status, const Consensus& consensus,
                   const ConfigurationChain& configurations, Messenger& messenger,
                   LeaderMonitor& leader_monitor, const InputMonitor& input_monitor, LogWriter& log_writer,
-                  const FrameReceiver& frame_receiver, Snapshotter& snapshotter,
+                  FrameLog& frame_log, const FrameReceiver& frame_receiver, Snapshotter& snapshotter,
                   BandwidthMonitor& bandwidth_monitor)
       : Component(runtime),
         status_(status),
@@ -40,7 +41,9 @@ class SnapshotFetcher : public Component {
         log_writer_(log_writer),
         frame_receiver_(frame_receiver),
         snapshotter_(snapshotter),
-        bandwidth_monitor_(bandwidth_monitor) {}
+        bandwidth_monitor_(bandwidth_monitor) {
+    frame_log.add_frame_observer(policy_);
+  }
 
   // The index of the verified snapshot that is being fetched to replace the log, or 0.
   LogIndex get_target_index() const;
@@ -73,10 +76,16 @@ class SnapshotFetcher : public Component {
     bool is_repair = false;                      // The log holds the offered snapshot's checkpoint.
     bool has_piece_list = false;                 // Every piece to fetch is in the assembler.
     std::map<ReplicaId, Sender> senders;
+    // The ledger is loaded as soon as these are stored, while the runs still arrive.
+    std::set<PieceId> unstored_resident_pieces;
+    bool is_load_started = false;
+    std::shared_ptr<LoadedSnapshot> loaded;
     size_t running_job_count = 0;
     Duration lease_time{};  // When the source's lease was last renewed.
 
     bool is_awaiting_offer() const { return !proof && !has_piece_list; }
+    // True once the assembler has the missing pieces of the whole snapshot.
+    bool has_plan() const { return certified && certified->snapshot->manifest.keys.is_loaded(); }
   };
   // Its Error ends the download, unless it is an io_failure. Only on the snapshot queue may it use more of
   // the store than get_pieces.
@@ -84,6 +93,8 @@ class SnapshotFetcher : public Component {
 
   bool is_current(const Cause& cause, uint64_t download_id) const;
   bool lacks_entry(EntryId id) const;
+  uint64_t count_skipped_entries(LogIndex snapshot_index) const;
+  bool is_replication_stalled() const;
   bool should_fetch(LogIndex snapshot_index) const;
   // Returns the peers with a recent announcement, the preferred ones first.
   std::vector<ReplicaId> rank_sources() const;
@@ -104,9 +115,11 @@ class SnapshotFetcher : public Component {
   void store_manifest(AssembledPiece piece);
   // Runs on the snapshot queue. Its result requests the missing pieces of `certified`.
   Completion plan_requests(SnapshotStore& store, CertifiedSnapshot certified);
+  void follow_plan(const CertifiedSnapshot& certified, std::vector<PieceId> missing_pieces);
   void request_pieces(const std::vector<PieceId>& pieces);
   void continue_download();
   void load_snapshot();
+  void save_snapshot();
   void remove_abandoned_pieces();
   void finish_download();
 
@@ -121,6 +134,7 @@ class SnapshotFetcher : public Component {
   Snapshotter& snapshotter_;
   BandwidthMonitor& bandwidth_monitor_;
 
+  CatchUpPolicy policy_;
   std::map<ReplicaId, Source> sources_;
   std::optional<Download> download_;
   SharedSnapshot partial_snapshot_;              // Keeps the pieces of a failed download for the next one.

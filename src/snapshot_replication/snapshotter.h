@@ -38,6 +38,8 @@ class Snapshotter : public Component, public LogObserver {
   // Only jobs of the snapshot queue may call the store's methods, apart from get_pieces.
   SnapshotStore& get_store() { return store_; }
   const SnapshotStore& get_store() const { return store_; }
+  // For long tasks of the start or of a job. Any thread may call it.
+  ParallelLoop create_parallel_loop() const;
   // The latest certified snapshot that is durable. The stored log is needed only after its index.
   const std::optional<CertifiedSnapshot>& get_certified() const { return certified_; }
   LogIndex get_certified_index() const { return certified_ ? certified_->snapshot->id.last_id.index : 0; }

@@ -29,6 +29,12 @@ void reject_discarded_certificate(const ConfigurationHistory& known, const Certi
 
 }  // namespace
 
+ParallelLoop Snapshotter::create_parallel_loop() const {
+  return [&environment = runtime_.environment](size_t count, const LoopBody& body) {
+    environment.run_parallel_loop(count, count - std::min<size_t>(count, 1), body);
+  };
+}
+
 // A lookup that needs a filter before its job has reached it loads the filter itself.
 void Snapshotter::load_filters(const BuilderState& state) {
   const auto loads = std::make_shared<std::vector<std::function<void()>>>();
@@ -89,7 +95,8 @@ void Snapshotter::restore_snapshot(const ConfigurationHistory& known) {
     certified = store_.read_certified(known);
     if (certified) {
       reject_discarded_certificate(known, *certified);
-      loaded = store_.load_snapshot(certified->snapshot, runtime_.environment.draw_random_number());
+      loaded = store_.load_snapshot(certified->snapshot, runtime_.environment.draw_random_number(),
+                                    create_parallel_loop());
     } else {
       has_unusable_snapshot_ = store_.get_pieces().has_any_piece();
     }

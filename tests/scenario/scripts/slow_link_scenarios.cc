@@ -415,6 +415,34 @@ LEMARK_SCENARIO(snapshot_arrives_over_a_slow_link_without_repeated_chunks, 2) {
   LEMARK_REQUIRE(!requested_chunks.empty() && script.get_counter("snapshot_transfer_failed") == 0);
 }
 
+// Without payloads, the pieces that a snapshot changes are larger than the frames that it skips. The link
+// has 1.25, 1.5 or 2 times the bandwidth of the log.
+LEMARK_SCENARIO(catch_up_ends_on_any_link_that_is_faster_than_the_log, 3) {
+  script.get_options().replica.snapshots = {.interval_entry_count = 400, .catch_up_entry_count = 1000};
+  start_direct_cluster(script, 3);
+  const auto run_small_load = [&](Duration duration) {
+    for (int64_t number = 0; number < duration / 50ms; ++number) {
+      script.submit_batch(0, script.make_batch(50));
+      script.run_for(50ms);
+    }
+  };
+  Bottleneck& link = script.get_network().add_bottleneck(all_replicas, make_set({2}), 1'000'000'000);
+  run_small_load(2s);
+  const uint64_t log_bytes_per_second = link.get_enqueued_bytes() / 2;
+  script.crash_replicas(make_set({2}), CrashKind::kill);
+  run_small_load(2s);
+  link.set_rate(log_bytes_per_second * (4 + (1U << (script.get_options().seed - 1) % 3)) / 4);
+  script.start_processes(make_set({2}));
+  for (int second = 0; script.get_status(2).commit_index + 200 < script.get_status(0).commit_index;
+       ++second) {
+    require_condition(second < 120, "r2 is still behind after {} snapshots",
+                      script.get_counter("snapshot_installed"));
+    run_small_load(1s);
+  }
+  LEMARK_REQUIRE(script.get_counter("snapshot_installed") <= 1);
+  link.set_rate(1'000'000'000);
+}
+
 LEMARK_SCENARIO(follower_leaves_a_relay_with_a_slow_link, 2) {
   script.start_cluster(5);
   script.crash_replicas(make_set({2, 3}));

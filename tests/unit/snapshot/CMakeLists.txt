@@ -1,1 +1,1 @@
-lemark_add_test(snapshot lemark_snapshot lemark_testing)
+lemark_add_test(snapshot lemark_snapshot_replication lemark_testing)
