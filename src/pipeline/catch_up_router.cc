@@ -32,9 +32,14 @@ ReplicaId CatchUpRouter::select_source() const {
   return sources[(rank + failure_count_) % sources.size()];
 }
 
+// The commit index of a replica that catches up advances in steps that are too large for a comparison.
+uint64_t CatchUpRouter::count_missing_entries() const {
+  return commit_lag_.get_entry_count() + consensus_.get_commit_id().index - consensus_.get_last_id().index;
+}
+
 // Another source would not help a replica that cannot append the frames that it has.
 bool CatchUpRouter::is_catching_up(uint64_t checked_lag_entry_count) const {
-  const uint64_t lag_entry_count = commit_lag_.get_entry_count();
+  const uint64_t lag_entry_count = count_missing_entries();
   return lag_entry_count < checked_lag_entry_count || runtime_.status.receiver.is_backlogged ||
          (lag_entry_count == checked_lag_entry_count && backlog_monitor_.has_slow_input());
 }
@@ -69,6 +74,11 @@ void CatchUpRouter::handle_tick() {
     next_check_time_ = now + election_timeout / 2;
   }
   const bool is_leader_slower = checked_lag_entry_count_ && is_leader_slower_than_peers(lagging_replicas);
+  // Such a lag shows nothing about the source, and each further change would leave more frames on the link.
+  const uint64_t abandoned_bytes = runtime_.status.receiver.abandoned_bytes;
+  const bool is_link_shared = std::exchange(abandoned_bytes_, abandoned_bytes) != abandoned_bytes ||
+                              runtime_.status.fetch.is_replacing_log;
+  if (is_link_shared && checked_lag_entry_count_ && !is_leader_slower) return schedule_check();
   if (now < next_check_time_ && !is_leader_slower) return;
   if (!checked_lag_entry_count_) {
     // A backlog can be brief, so it only postpones the selection.
@@ -78,9 +88,14 @@ void CatchUpRouter::handle_tick() {
     ++failure_count_;
     source_ = select_source();
   }
-  checked_lag_entry_count_ = commit_lag_.get_entry_count();
-  next_check_time_ = now + election_timeout * timeouts::min_catch_up_check_interval *
-                               (1 << std::min(failure_count_, max_doubling_count));
+  schedule_check();
+}
+
+void CatchUpRouter::schedule_check() {
+  checked_lag_entry_count_ = count_missing_entries();
+  next_check_time_ = runtime_.get_time() + runtime_.options.election_timeout *
+                                               timeouts::min_catch_up_check_interval *
+                                               (1 << std::min(failure_count_, max_doubling_count));
 }
 
 }  // namespace lemark

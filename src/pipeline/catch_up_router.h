@@ -30,6 +30,8 @@ class CatchUpRouter : public Component {
  private:
   ReplicaSet get_lagging_replicas() const;
   ReplicaId select_source() const;
+  uint64_t count_missing_entries() const;
+  void schedule_check();
   bool is_catching_up(uint64_t checked_lag_entry_count) const;
   bool is_leader_slower_than_peers(ReplicaSet lagging_replicas) const;
 
@@ -41,6 +43,7 @@ class CatchUpRouter : public Component {
 
   ReplicaId source_ = no_replica;
   size_t failure_count_ = 0;
+  uint64_t abandoned_bytes_ = 0;    // ReceiverStatus::abandoned_bytes at the last tick.
   ReplicaSet lagged_replicas_ = 0;  // Until return_time_.
   Duration return_time_{};          // When the leader becomes the source again.
   Duration next_check_time_{};

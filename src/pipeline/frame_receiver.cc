@@ -88,6 +88,7 @@ void FrameReceiver::update_subscription() {
 void FrameReceiver::cancel_subscription() {
   if (subscription_.source == no_replica) return;
   messenger_.send_message(subscription_.source, Unsubscribe{subscription_.id});
+  max_abandoned_bytes_.at(subscription_.source) = max_window_bytes;
   subscription_ = {};
 }
 
@@ -135,6 +136,10 @@ bool FrameReceiver::is_backlogged() const {
 
 // This subscription's frames queue behind it. The limit stops a source that only ever sends such frames.
 void FrameReceiver::observe_stale_frame(ReplicaId sender, size_t byte_count) {
+  uint64_t& remaining_bytes = max_abandoned_bytes_.at(sender);
+  const uint64_t counted_bytes = std::min<uint64_t>(byte_count, remaining_bytes);
+  remaining_bytes -= counted_bytes;
+  status_.abandoned_bytes += counted_bytes;
   if (sender != subscription_.source) return;
   const Duration now = runtime_.get_time();
   if (now - subscription_.start_time < runtime_.options.election_timeout * timeouts::max_stale_frame_duration)

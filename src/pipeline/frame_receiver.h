@@ -161,6 +161,8 @@ class FrameReceiver : public Component {
   CatchUpRouter& catch_up_router_;
 
   Subscription subscription_;
+  // Per former source, what it may still have in flight.
+  std::array<uint64_t, max_replica_count> max_abandoned_bytes_{};
   uint64_t abandoned_branch_count_ = 0;
   int stall_count_ = 0;
   size_t verifying_frame_count_ = 0;

@@ -39,9 +39,10 @@ struct DiskStatus {
 
 // Written by FrameReceiver.
 struct ReceiverStatus {
-  bool is_backlogged = false;  // Received frames have waited to be appended for a while, without a break.
-  bool is_behind = false;      // The log lacks a certified entry.
-  Duration append_time{};      // Of the last frame.
+  bool is_backlogged = false;    // Received frames have waited to be appended for a while, without a break.
+  bool is_behind = false;        // The log lacks a certified entry.
+  uint64_t abandoned_bytes = 0;  // Of the frames that have arrived for earlier subscriptions.
+  Duration append_time{};        // Of the last frame.
 };
 
 // Written by ForkMonitor.

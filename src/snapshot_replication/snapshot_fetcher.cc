@@ -45,7 +45,7 @@ uint64_t SnapshotFetcher::count_skipped_entries(LogIndex snapshot_index) const {
 }
 
 bool SnapshotFetcher::is_replication_stalled() const {
-  return runtime_.get_time() - last_commit_time_ >
+  return runtime_.get_time() - last_progress_time_ >
          runtime_.options.election_timeout * timeouts::replication_stall;
 }
 
@@ -343,7 +343,7 @@ void SnapshotFetcher::finish_download() {
   retry_doubling_count_ = 0;
   partial_snapshot_ = nullptr;
   startup_deadline_ = {};
-  last_commit_time_ = runtime_.get_time();
+  last_progress_time_ = runtime_.get_time();
 }
 
 // Repeating the requests would only queue copies behind the chunk that is arriving.
@@ -442,10 +442,15 @@ void SnapshotFetcher::handle_tick() {
   const bool is_up_to_date =
       std::ranges::none_of(sources_, [&](const auto& entry) { return entry.second.index > commit_index; });
   if (std::exchange(observed_commit_index_, commit_index) != commit_index || is_up_to_date)
-    last_commit_time_ = now;
+    last_progress_time_ = now;
+  // A replica that catches up commits only every few checkpoints, which can take long on a slow link.
+  if (const LogIndex index = consensus_.get_last_checkpoint().id.index; index > max_checkpoint_index_) {
+    max_checkpoint_index_ = index;
+    last_progress_time_ = now;
+  }
   if (runtime_.status.receiver.is_backlogged) policy_.record_backlog();
   if (is_up_to_date && !runtime_.status.receiver.is_behind) policy_.finish_catch_up();
-  last_commit_time_ = std::max(last_commit_time_, frame_receiver_.get_input_time());
+  last_progress_time_ = std::max(last_progress_time_, frame_receiver_.get_input_time());
   if (partial_snapshot_ && partial_snapshot_->id.last_id.index <= commit_index) partial_snapshot_ = nullptr;
   const bool lacks_space = !is_up_to_date && !log_writer_.has_space_for_writes();
   if (!std::exchange(lacked_space_, lacks_space) && lacks_space) remove_abandoned_pieces();

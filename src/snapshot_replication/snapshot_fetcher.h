@@ -145,7 +145,8 @@ class SnapshotFetcher : public Component {
   int retry_doubling_count_ = 0;
   bool lacked_space_ = false;
   LogIndex observed_commit_index_ = 0;
-  Duration last_commit_time_{};
+  LogIndex max_checkpoint_index_ = 0;
+  Duration last_progress_time_{};
 };
 
 }  // namespace lemark

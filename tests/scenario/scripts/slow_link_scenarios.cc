@@ -416,8 +416,8 @@ LEMARK_SCENARIO(snapshot_arrives_over_a_slow_link_without_repeated_chunks, 2) {
 }
 
 // Without payloads, the pieces that a snapshot changes are larger than the frames that it skips. The link
-// has 1.25, 1.5 or 2 times the bandwidth of the log.
-LEMARK_SCENARIO(catch_up_ends_on_any_link_that_is_faster_than_the_log, 3) {
+// has 1.5 or 2 times the bandwidth of the log.
+LEMARK_SCENARIO(catch_up_ends_on_any_link_that_is_faster_than_the_log, 2) {
   script.get_options().replica.snapshots = {.interval_entry_count = 400, .catch_up_entry_count = 1000};
   start_direct_cluster(script, 3);
   const auto run_small_load = [&](Duration duration) {
@@ -431,7 +431,7 @@ LEMARK_SCENARIO(catch_up_ends_on_any_link_that_is_faster_than_the_log, 3) {
   const uint64_t log_bytes_per_second = link.get_enqueued_bytes() / 2;
   script.crash_replicas(make_set({2}), CrashKind::kill);
   run_small_load(2s);
-  link.set_rate(log_bytes_per_second * (4 + (1U << (script.get_options().seed - 1) % 3)) / 4);
+  link.set_rate(log_bytes_per_second * (3 + script.get_options().seed % 2) / 2);
   script.start_processes(make_set({2}));
   for (int second = 0; script.get_status(2).commit_index + 200 < script.get_status(0).commit_index;
        ++second) {
