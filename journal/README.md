@@ -63,6 +63,7 @@ time. [docs/](../docs/architecture.md) describes the current product. Some entri
 | [permanent-key-store](permanent-key-store.md) | Keeping every key for good, and its cost at a billion |
 | [execution-of-version-4](execution-of-version-4.md) | Letting execution decide whether a payment is new |
 | [key-import](key-import.md) | Taking an existing ledger to format version 4 |
+| [catch-up-time](catch-up-time.md) | Where the time of a catch-up and of a restart goes |
 | [snapshot-certification](snapshot-certification.md) | How a snapshot is taken and certified |
 | [sealed-segments](sealed-segments.md) | Old receipts from sealed segments |
 | [certified-catalog](certified-catalog.md) | Adopting archived history, and sharing its verification |

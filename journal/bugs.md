@@ -29,6 +29,7 @@ Each entry records one bug of release 1.1.0 or later: who found it, how it showe
 | Entry | Bug |
 |---|---|
 | [adjacent-damaged-manifests](bug-adjacent-damaged-manifests.md) | Two adjacent damaged manifests were never rebuilt from the log |
+| [catch-up-never-ends](bug-catch-up-never-ends.md) | A returning replica fetched snapshot after snapshot |
 | [damaged-pieces-after-a-fetch](bug-damaged-pieces-after-a-fetch.md) | A replica with several damaged snapshot pieces reloaded for each, and could die silently |
 | [adoption-blocks-new-volume](bug-adoption-blocks-new-volume.md) | Adopting a new bucket made a replica refuse its new volume |
 | [altered-history-spreads](bug-altered-history-spreads.md) | An edit on one host's disk spread to a correct replica |

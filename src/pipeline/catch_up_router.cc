@@ -37,11 +37,17 @@ uint64_t CatchUpRouter::count_missing_entries() const {
   return commit_lag_.get_entry_count() + consensus_.get_commit_id().index - consensus_.get_last_id().index;
 }
 
-// Another source would not help a replica that cannot append the frames that it has.
-bool CatchUpRouter::is_catching_up(uint64_t checked_lag_entry_count) const {
-  const uint64_t lag_entry_count = count_missing_entries();
-  return lag_entry_count < checked_lag_entry_count || runtime_.status.receiver.is_backlogged ||
-         (lag_entry_count == checked_lag_entry_count && backlog_monitor_.has_slow_input());
+// Another source would not help a replica that cannot append the frames that it has. The frames of a former
+// source count as progress: they may fill the link, and each further change would leave more of them.
+bool CatchUpRouter::is_catching_up(const Check& check) const {
+  const LocalStatus& status = runtime_.status;
+  const LogIndex last_index = std::max(consensus_.get_last_id().index, check.last_index);
+  const uint64_t abandoned_entry_count = (status.receiver.abandoned_bytes - check.abandoned_bytes) *
+                                         (last_index - check.last_index) /
+                                         (status.log.appended_bytes - check.appended_bytes + 1);
+  const uint64_t entry_count = count_missing_entries();
+  return entry_count < check.missing_entry_count + abandoned_entry_count || status.receiver.is_backlogged ||
+         (entry_count == check.missing_entry_count && backlog_monitor_.has_slow_input());
 }
 
 // The lag alone cannot distinguish a full uplink of the leader from a full downlink of this replica.
@@ -59,7 +65,7 @@ void CatchUpRouter::handle_tick() {
   // A source that lags has no new frames, and must not keep its subscriber from returning.
   if (source_ != no_replica && contains_replica(lagging_replicas, source_)) {
     source_ = no_replica;
-    checked_lag_entry_count_.reset();
+    last_check_.reset();
     next_check_time_ = now;
   }
   lagged_replicas_ |= lagging_replicas;
@@ -69,22 +75,19 @@ void CatchUpRouter::handle_tick() {
   }
   if (!contains_replica(lagging_replicas, runtime_.get_self())) {
     failure_count_ = 0;
-    checked_lag_entry_count_.reset();
+    last_check_.reset();
     // Replicas that begin to lag together learn of each other before they select.
     next_check_time_ = now + election_timeout / 2;
   }
-  const bool is_leader_slower = checked_lag_entry_count_ && is_leader_slower_than_peers(lagging_replicas);
-  // Such a lag shows nothing about the source, and each further change would leave more frames on the link.
-  const uint64_t abandoned_bytes = runtime_.status.receiver.abandoned_bytes;
-  const bool is_link_shared = std::exchange(abandoned_bytes_, abandoned_bytes) != abandoned_bytes ||
-                              runtime_.status.fetch.is_replacing_log;
-  if (is_link_shared && checked_lag_entry_count_ && !is_leader_slower) return schedule_check();
+  const bool is_leader_slower = last_check_ && is_leader_slower_than_peers(lagging_replicas);
+  // Replication pauses for a snapshot, so that lag shows nothing about the source.
+  if (runtime_.status.fetch.is_replacing_log && last_check_) return schedule_check();
   if (now < next_check_time_ && !is_leader_slower) return;
-  if (!checked_lag_entry_count_) {
+  if (!last_check_) {
     // A backlog can be brief, so it only postpones the selection.
     if (runtime_.status.receiver.is_backlogged) return;
     if (source_ == no_replica) source_ = select_source();
-  } else if (is_leader_slower || !is_catching_up(*checked_lag_entry_count_)) {
+  } else if (is_leader_slower || !is_catching_up(*last_check_)) {
     ++failure_count_;
     source_ = select_source();
   }
@@ -92,7 +95,8 @@ void CatchUpRouter::handle_tick() {
 }
 
 void CatchUpRouter::schedule_check() {
-  checked_lag_entry_count_ = count_missing_entries();
+  last_check_ = {count_missing_entries(), consensus_.get_last_id().index, runtime_.status.log.appended_bytes,
+                 runtime_.status.receiver.abandoned_bytes};
   next_check_time_ = runtime_.get_time() + runtime_.options.election_timeout *
                                                timeouts::min_catch_up_check_interval *
                                                (1 << std::min(failure_count_, max_doubling_count));

@@ -28,11 +28,18 @@ class CatchUpRouter : public Component {
   void handle_tick() override;
 
  private:
+  struct Check {
+    uint64_t missing_entry_count = 0;
+    LogIndex last_index = 0;
+    uint64_t appended_bytes = 0;   // Of LogStatus.
+    uint64_t abandoned_bytes = 0;  // Of ReceiverStatus.
+  };
+
   ReplicaSet get_lagging_replicas() const;
   ReplicaId select_source() const;
   uint64_t count_missing_entries() const;
   void schedule_check();
-  bool is_catching_up(uint64_t checked_lag_entry_count) const;
+  bool is_catching_up(const Check& check) const;
   bool is_leader_slower_than_peers(ReplicaSet lagging_replicas) const;
 
   const Consensus& consensus_;
@@ -43,11 +50,10 @@ class CatchUpRouter : public Component {
 
   ReplicaId source_ = no_replica;
   size_t failure_count_ = 0;
-  uint64_t abandoned_bytes_ = 0;    // ReceiverStatus::abandoned_bytes at the last tick.
   ReplicaSet lagged_replicas_ = 0;  // Until return_time_.
   Duration return_time_{};          // When the leader becomes the source again.
   Duration next_check_time_{};
-  std::optional<uint64_t> checked_lag_entry_count_;  // Empty until the first check of this lag.
+  std::optional<Check> last_check_;  // Empty until the first check of this lag.
 };
 
 }  // namespace lemark

@@ -418,11 +418,11 @@ LEMARK_SCENARIO(snapshot_arrives_over_a_slow_link_without_repeated_chunks, 2) {
 // Without payloads, the pieces that a snapshot changes are larger than the frames that it skips. The link
 // has 1.5 or 2 times the bandwidth of the log.
 LEMARK_SCENARIO(catch_up_ends_on_any_link_that_is_faster_than_the_log, 2) {
-  script.get_options().replica.snapshots = {.interval_entry_count = 400, .catch_up_entry_count = 1000};
+  script.get_options().replica.snapshots = {.interval_entry_count = 300, .catch_up_entry_count = 500};
   start_direct_cluster(script, 3);
   const auto run_small_load = [&](Duration duration) {
     for (int64_t number = 0; number < duration / 50ms; ++number) {
-      script.submit_batch(0, script.make_batch(50));
+      script.submit_batch(0, script.make_batch(20));
       script.run_for(50ms);
     }
   };
