@@ -9,7 +9,7 @@ No message has the size of the missing frames, so the policy uses the mean of th
 
 | Option | Outcome |
 |---|---|
-| Bytes alone | Rejected. On a fast link, execution limits the log: 20 million entries without payloads are fewer bytes than their snapshot, but take a minute instead of 5 s |
+| Bytes alone | Rejected. On a fast link, execution limits the log: 20 million entries without payloads are fewer bytes than their snapshot, but would take an estimated minute |
 | Start the download, measure its rate, and abort it | Not built. Up to 32 MiB of requested chunks would stay on the slow link |
 | **Bytes, and one larger snapshot if frames wait for their execution** | Chosen. On three sites, the wrong first estimate from account openings cost 77 ms |
 

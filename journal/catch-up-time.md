@@ -8,7 +8,7 @@ One thread read, hashed and indexed them after the last piece had arrived: 4.2 s
 | Change | Gain by itself |
 |---|---|
 | Each sealed segment is loaded by its own worker, into an index of the right size | The 4.2 s are divided among up to 12 workers, also at a restart |
-| Accounts and tables are fetched first, and loaded while the runs arrive | On two cores, the time from the last piece to the installation fell from 4.2 s to under a second |
+| Accounts and tables are fetched first, and loaded while the runs arrive | On two cores, the time from the last piece to the installation fell from 4.2 s to at most the 1.2 s between two samples |
 | Larger pieces are requested first | Not measured separately. One sender supplies a whole piece of up to 60 MB |
 | The backfill waits while the log lags, and the source [stays the same](bug-catch-up-never-ends.md) | Not measured separately |
 
