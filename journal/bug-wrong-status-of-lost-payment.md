@@ -12,7 +12,7 @@
 
 **Rejected options.** A record that execution rejects would make a lost, paid payment read as rejected, and would not help the records of 1.3.0.
 An error for every unknown reference, also after `reconcile`, would never end on that ledger.
-An error for every *settled* use before a range would end the lookups of all earlier payments by reference alone. So that status can still be an older payment's, with its own `created_at`.
+An error for every *settled* use before a range would end the lookups of all earlier payments by reference alone. A narrower form of it was [chosen later](#a-lost-reuse).
 
 **What remains.** Replicas do not import a restored range by themselves. If it is restored after a member's `reconcile`, a payment that the list has omitted is protected only once that command has run again.
 
@@ -21,3 +21,15 @@ An error for every *settled* use before a range would end the lookups of all ear
 **Costs:** no format changes. If the key import has lacked keys, the lookup of an unused reference reads the archives, unless it is dated after the import.
 After a lost range, a status by reference builds a receipt even if none is asked for.
 An `open_account` of a settlement account that a debit cap has already opened looks like a record, so its status then needs its `created_at` or transaction ID.
+
+## A lost reuse
+
+A status by reference alone returned an older payment's receipt if the reference's reuse was lost. Nothing that survives shows whether there was one, so only an error is a right answer.
+
+**Fix.** A lost range also hides a settled transfer if its reference is reusable, and the first frame after the last lost range is dated at least the ledger's shortest duplicate window after it.
+
+**Cost.** On a ledger with a lost range, such payments need `created_at` or a transaction ID for their status and receipt. Their retries are unaffected, since those name their time. UUIDs, and ISO 20022 and queued payments from format version 5 on, are unaffected too.
+
+**Not covered.** A reset of ledger time inside the lost range can date that frame before a reuse that a fast clock permitted. No test shows it.
+
+**Test.** `test_lost_reuse_is_not_answered_with_the_older_receipt`.

@@ -11,6 +11,9 @@
 
 namespace lemark {
 
+// An entry whose reference starts with it holds the reference in each line of its payload.
+constexpr std::string_view reference_list_prefix = "lemark-message/listed/";
+
 // True for the 8-4-4-4-12 hexadecimal digits of a UUID, such as a UETR, in any letter case.
 inline bool is_uuid(std::string_view text) {
   constexpr std::string_view pattern = "xxxxxxxx-xxxx-xxxx-xxxx-xxxxxxxxxxxx";

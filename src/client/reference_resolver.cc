@@ -2,6 +2,7 @@
 
 #include "api/reference.h"
 #include "client/reference_decision.h"
+#include "client/reference_hold.h"
 #include "common/text.h"
 
 namespace lemark {
@@ -141,6 +142,11 @@ void ReferenceResolver::answer_with_original(TransferRequest transfer, const Tra
   const Receipt& original = status.receipt.value();
   const TransferFields fields = original.get_transfer().fields;
   const bool has_uuid = is_uuid(transfer.reference);
+  if (transfer.condition.options && call.has_created_at && !has_uuid &&
+      transfer.created_at > fields.created_at) {
+    call.callback = answer_after_hold(submitter_, create_hold_request(connections_.get_name(), transfer),
+                                      call.deadline, std::move(call.callback));
+  }
   const ReferenceDecision decision =
       decide_reference_use(transfer, call.has_created_at, fields, connections_.get_duplicate_window());
   if (decision == ReferenceDecision::reuse)

@@ -49,11 +49,24 @@ Outcome get_receipt_outcome(const ReceiptRange& receipt) {
   return std::get<TransferBody>(parse_leaf(receipt.leaves.get_leaf(0)).body).result.outcome;
 }
 
-// True if `use` has moved no money, and a later transfer can have paid under its reference.
-bool is_repeatable_rejection(const History& history, const ReceiptRange& use) {
+// False if the ledger time of the entry after `range` is provably below `time`.
+bool can_reach_time(const History& history, IndexRange range, Timestamp time) {
+  const auto frames = capture_error([&] { return history.read_frames(range.last_index + 1); });
+  return std::holds_alternative<Error>(frames) || std::get<0>(frames).front()->header.ledger_time >= time;
+}
+
+// True if a later transfer in an abandoned range can have paid under the reference of `use`.
+bool may_have_lost_reuse(const History& history, const ReceiptRange& use, uint64_t min_window_seconds) {
+  const std::vector<IndexRange> ranges = history.get_lost_ranges().list_abandoned_ranges();
+  if (ranges.empty() || ranges.back().last_index <= use.first_index) return false;
   const Leaf leaf = parse_leaf(use.leaves.get_leaf(0));
   const auto& transfer = std::get<TransferBody>(leaf.body);
-  if (transfer.result.outcome == Outcome::settled || is_opening_event(leaf)) return false;
+  if (is_opening_event(leaf)) return false;
+  const Duration window = std::chrono::seconds(min_window_seconds);
+  if (transfer.result.outcome == Outcome::settled &&
+      (transfer.fields.operation != Operation::transfer ||
+       !can_reach_time(history, ranges.back(), transfer.fields.created_at + window.count())))
+    return false;
   const FormatVersion version = history.read_frames(use.first_index).front()->version;
   if (is_uuid(normalize_reference(transfer.fields.reference))) return version < format_version_4;
   if (version < format_version_5) return true;
@@ -237,14 +250,10 @@ std::optional<ReceiptRange> History::find_spelling(const ReferenceSearch& search
       search.is_forward() ? search_sealed() || search_unsealed() : search_unsealed() || search_sealed();
   std::optional<ReceiptRange> result = finder.take_result();
   // An abandoned range may hold the reference too, so it prevents any answer but a receipt. It also hides an
-  // earlier rejection, which would pass for the result of a lost payment.
+  // earlier use, which would pass for the result of a lost reuse.
   std::ranges::copy(finder.get_skipped_ranges(), std::back_inserter(missing_ranges));
   if (is_found && result) {
-    const bool may_be_outdated =
-        !search.is_forward() &&
-        get_lost_ranges().find_abandoned_range({result->first_index + 1, UINT64_MAX}) &&
-        is_repeatable_rejection(*this, *result);
-    if (!may_be_outdated)
+    if (search.is_forward() || !may_have_lost_reuse(*this, *result, search.min_window_seconds))
       missing_ranges = subtract_ranges(missing_ranges, get_lost_ranges().list_abandoned_ranges());
     if (search.created_at.min_time == search.created_at.max_time) return result;
     // A range that the search has skipped may hold another use, which would take precedence.

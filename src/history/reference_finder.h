@@ -18,6 +18,8 @@ struct ReferenceSearch {
   LogIndex known_use_index = 0;
   // With transfer_digest: only the final leaf of that payment matches, not its opening event or a duplicate.
   bool is_final_leaf = false;
+  // The ledger's shortest duplicate window. No reference is reused sooner after its created_at.
+  uint64_t min_window_seconds = 0;
 
   // A search by date or time finds the oldest match too, and any other the newest. The oldest spans of the
   // reference tree are the largest, so a forward search usually ends in its first few tables.

@@ -16,8 +16,6 @@ constexpr std::string_view hold_reference_prefix = "lemark-message/held/";
 constexpr std::string_view import_completion_reference = "lemark-message/import";
 // The same for `reconcile`. The number of the recovery's configuration follows it.
 constexpr std::string_view reconciliation_reference_prefix = "lemark-message/reconciled/";
-// An entry whose reference starts with it holds the reference in each line of its payload.
-constexpr std::string_view reference_list_prefix = "lemark-message/listed/";
 
 // The holds of one `reference` are numbered from 0, without gaps.
 inline std::string format_hold_reference(std::string_view reference, size_t number) {

@@ -9,6 +9,7 @@
 #include "api/reference.h"
 #include "client/errors.h"
 #include "client/original_transfer.h"
+#include "client/reference_hold.h"
 #include "ledger/payment_hold.h"
 #include "payments/lost_payments.h"
 #include "payments/resend_resolver.h"
@@ -77,34 +78,20 @@ void answer_refused_row(Client& client, const std::shared_ptr<const PaymentInstr
   client.get_status_async({.key = key, .include_receipt = true}, std::move(handle_status));
 }
 
-// The AM05 of a row in queue mode has no entry with the row's created_at. Without that mode, the row would
-// therefore execute once its original has left the duplicate window. So its reference is held first.
+// The client holds the reference of a row in queue mode only if it can read the original, which may be lost.
 Callback<InstructionAnswer> hold_rejected_reference(Client& client,
                                                     std::shared_ptr<const PaymentInstruction> row,
                                                     Callback<InstructionAnswer> callback) {
   return [&client, row = std::move(row), callback = std::move(callback)](Result<InstructionAnswer> result) {
     const auto* answer = std::get_if<InstructionAnswer>(&result);
-    const TransferRequest& transfer = row->transfer;
-    const bool is_unrecorded =
-        answer != nullptr &&
-        (answer->receipt ? answer->receipt->get_transfer().fields.created_at < transfer.created_at
-                         : answer->reason_code == "AM05");
-    if (!is_unrecorded) return callback(std::move(result));
-    const std::string list = normalize_reference(transfer.reference) + "\n";
-    const Digest digest = compute_sha256({to_byte_view(list)});
-    client.submit_transfer_async(
-        {.operation = Operation::open_account,
-         .reference =
-             fmt::format("{}{:02x}", reference_list_prefix, fmt::join(std::span(digest).first<16>(), "")),
-         .created_at = transfer.created_at,
-         .debtor_account = client.get_name(),
-         .currency = transfer.currency,
-         .payload = list,
-         .condition = {.is_checked = true}},
-        [answer = *answer, callback](const Result<TransferAnswer>& hold) {
-          const auto* error = std::get_if<Error>(&hold);
-          error != nullptr ? callback(mark_outcome_unknown(*error)) : callback(answer);
-        });
+    if (answer == nullptr || answer->receipt || answer->reason_code != "AM05")
+      return callback(std::move(result));
+    client.submit_transfer_async(create_hold_request(client.get_name(), row->transfer),
+                                 [answer = *answer, callback](const Result<TransferAnswer>& hold) {
+                                   const auto* error = std::get_if<Error>(&hold);
+                                   error != nullptr ? callback(mark_outcome_unknown(*error))
+                                                    : callback(answer);
+                                 });
   };
 }
 

@@ -4,6 +4,7 @@
 
 #include "api/lost_entries.h"
 #include "api/reference.h"
+#include "client/reference_hold.h"
 #include "common/sort_unique.h"
 #include "ledger/payment_hold.h"
 #include "ledger/plain_payment.h"
@@ -265,11 +266,7 @@ std::vector<TransferRequest> create_reference_lists(const Client& client,
       lists.push_back(create_reference_record(client, {}));
     lists.back().payload += reference + "\n";
   }
-  for (TransferRequest& list : lists) {
-    const Digest digest = compute_sha256({to_byte_view(list.payload)});
-    list.reference =
-        fmt::format("{}{:02x}", reference_list_prefix, fmt::join(std::span(digest).first<16>(), ""));
-  }
+  for (TransferRequest& list : lists) list.reference = format_list_reference(list.payload);
   return lists;
 }
 

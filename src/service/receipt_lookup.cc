@@ -116,6 +116,8 @@ void ReceiptLookup::find_reference(std::string_view party, ReferenceSearch searc
                                    std::shared_ptr<std::atomic<Absence>> absence) {
   using Receipt = std::optional<ReceiptRange>;
   const LogIndex commit_index = consensus_.get_commit_id().index;
+  search.min_window_seconds =
+      ledger_.get_committed_configuration_state()->history.find_min_duplicate_window();
   std::optional<KeyLookup> key;
   if (frame_log_.get_format_version() >= format_version_4)
     key.emplace(ledger_, commit_index, search.member, search.reference);

@@ -2,6 +2,7 @@
 
 import csv
 import json
+import time
 import uuid
 
 import pytest
@@ -239,3 +240,34 @@ def test_lost_payment_is_neither_its_earlier_rejection_nor_its_record(start_clus
         assert LOSS_TEXT in str(gateway.send_request("GET", f"/v1/transfers/{reference}")[1])
         pytest.raises(LostEntriesError, client.get_status, reference)
     assert client.get_status("unlisted").receipt is None
+
+
+def test_lost_reuse_is_not_answered_with_the_older_receipt(start_cluster, archives, tmp_path):
+    window_seconds, uses = 6, []
+
+    def start_with_two_uses(*options, **keywords):
+        cluster = start_cluster("--duplicate-window", window_seconds, *options, **keywords)
+        client = cluster.connect_client("bank03")
+
+        def pay_rent():
+            transfer = Transfer("rent", "bank03", "bank04", 1, "EUR", get_current_time())
+            answer = client.submit_transfer(transfer)
+            return answer.is_settled and (transfer, answer.receipt.index)
+
+        uses.append(wait_until(pay_rent, "the first use settles"))
+        submit_history(cluster.connect_client("bank01"), "between", batch_count=4)
+        time.sleep(window_seconds + 1)  # Probes could move the reuse beyond the trimmed part of the log.
+        uses.append(wait_until(pay_rent, "the reuse settles"))
+        return cluster
+
+    cluster = start_archived_ledger(start_with_two_uses, archives)
+    (older, older_index), (_, lost_index) = uses
+    recover_without_entry(cluster, archives, lost_index)
+    wait_for_window_to_pass(cluster)
+    client, gateway = cluster.connect_client("bank03"), Gateway(cluster, "bank03", tmp_path / "token")
+    pytest.raises(LostEntriesError, client.get_status, "rent")
+    assert LOSS_TEXT in str(gateway.send_request("GET", "/v1/transfers/rent")[1])
+    result = cluster.run_command("status", "--member", "bank03", "--reference", "rent", check=False)
+    assert result.returncode == 1 and LOSS_TEXT in result.stderr, result
+    assert client.get_status("rent", older.created_at).receipt.index == older_index
+    assert client.submit_transfer(older).receipt.index == older_index

@@ -1,30 +1,14 @@
-"""Transfers that settle although they were rejected, or that execute out of order."""
+"""Transfers that execute out of order."""
 
 from datetime import timedelta
 
 import pytest
 
 from lemark import Transfer
-from support.governance import apply_change, run_transfer
 from support.known_issues import require_setup
 from support.payments import get_current_time
-from support.queued_payments import get_balance_minor
 
 pytestmark = pytest.mark.own_assertion
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no entry holds the rejected reference")
-def test_transfer_that_is_rejected_in_queue_mode_stays_unpaid_without_that_mode(start_cluster):
-    cluster = start_cluster(replicas=1)
-    original_time = get_current_time() - timedelta(days=3)
-    original = Transfer("rent", "bank01", "bank03", 100, "EUR", original_time)
-    require_setup(cluster.connect_client("bank01").submit_transfer(original).is_settled, original)
-    apply_change(cluster, "--duplicate-window", 3600)
-    reuse = ("bank01", "bank02", "--reference", "rent", "--created-at", get_current_time().isoformat())
-    rejection = run_transfer(cluster, *reuse, "--mode", "queue")
-    require_setup("was already used" in rejection.stderr, rejection)
-    run_transfer(cluster, *reuse)
-    assert get_balance_minor(cluster, "bank02") == 0
 
 
 @pytest.mark.xfail(

@@ -107,6 +107,10 @@ def encode_condition(condition: TransferCondition, options: bytes = b"") -> byte
     )
 
 
+def has_queue_options(encoded_condition: bytes) -> bool:
+    return encoded_condition.startswith(b"\3")
+
+
 def decode_condition_proof(encoded: bytes) -> TransferCondition:
     """Takes the preimage of a transfer's salt: a nonce, the batch's position and the condition.
 

@@ -17,6 +17,7 @@ from .identity import UNCHECKED_CONDITION
 from .leaf import BODY_OFFSET, OUTCOME_OFFSET
 from .reader import MAX_QUERY_COUNT, read_reference, read_references
 from .receipt import Receipt
+from .reference_hold import hold_references, needs_hold
 from .submission import ResultThread, Submission, TransferSequence
 from .transfer import Transfer, decode_transfer, encode_transfer, is_uuid
 
@@ -154,6 +155,15 @@ class OriginalResolver:
         """The time for other transfers' lookups does not count, or a long list could never be repeated."""
         deadline = time.monotonic() + remaining_seconds
         answers = self._read_originals([item.reference for item in group], remaining_seconds)
+        refused = [
+            item
+            for item in group
+            if isinstance(status := answers[item.reference], Answer)
+            and status.receipt
+            and needs_hold(item, status.receipt)
+        ]
+        if refused:
+            hold_references(self._member, refused, self._resubmit, time.monotonic() + remaining_seconds)
         if len(group) > 1:
             deadline = time.monotonic() + remaining_seconds
         for submission in group:
