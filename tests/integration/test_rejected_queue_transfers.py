@@ -35,7 +35,8 @@ def test_refused_transfer_stays_unpaid_without_its_mode(start_cluster, tmp_path,
         if mode == "queue" and not is_original_retained:
             pytest.raises(ReusedReferenceError, client.submit_transfer, replace(reuse, mode=mode))
         else:
-            assert client.submit_transfer(replace(reuse, mode=mode)).receipt.transfer.outcome.reason_code == "AM05"
+            receipt = client.submit_transfer(replace(reuse, mode=mode)).receipt
+            assert receipt.transfer.outcome.reason_code == "AM05"
 
     if is_original_retained:
         send_reuses("queue")
