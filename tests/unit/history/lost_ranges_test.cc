@@ -80,6 +80,7 @@ TEST_P(LostRangesTest, EveryOtherTransferHasAReceiptAndNoLostOneIsAbsent) {
     for (const bool is_first_use : {false, true}) {
       ReferenceSearch search = make_search(number);
       search.is_first_use = is_first_use;
+      search.min_window_seconds = Configuration().duplicate_window_seconds;
       if (lost_.contains_index(index)) {
         EXPECT_ERROR(replica_.history->find_reference(search), unavailable, "lost in a disaster recovery");
         continue;
@@ -90,6 +91,16 @@ TEST_P(LostRangesTest, EveryOtherTransferHasAReceiptAndNoLostOneIsAbsent) {
       EXPECT_THAT(search_all_entries(search.reference), testing::Not(IsEmpty()));
     }
   }
+}
+
+TEST_P(LostRangesTest, RangeHidesATransferWhoseReferenceItCanHaveReused) {
+  continue_without_range();
+  ReferenceSearch search = make_search(0);
+  search.min_window_seconds = 0;
+  EXPECT_ERROR(replica_.history->find_reference(search), unavailable, "lost in a disaster recovery");
+  search.is_first_use = true;
+  EXPECT_EQ(replica_.history->find_reference(search).value().first_index,
+            get_lossy_chain().transfer_indexes[0]);
 }
 
 TEST_P(LostRangesTest, CheckpointsAfterTheRangeHaveConsistencyProofs) {
