@@ -32,6 +32,7 @@ Page faults were about two thirds of the samples in tasks with over 3 ms of CPU,
 | Execution prefetches the use of `message_transaction_key`, which version 5 had added without a prefetch | `measure_payments`, three pairs: 1,451, 1,599 and 1,823 ns against 1,644, 1,838 and 2,088 |
 | A plain payment probes the keys of flagged resends only if its amount has a flagged use, and prefetches the other keys | `measure_payments` with plain payments, two pairs: **2,465 and 2,569 ns against 12,979 and 11,906**. With identities: 1,704 against 1,702 |
 | Element names are searched with SSE2, and the key of a message has a compiled format | `frame_benchmark`, one pair, `prepare`: 1,183 ns against 1,516 for `batched`, and 1,504 against 1,680 for `bank` |
+| That search compares a candidate in a loop, since the call of `memcmp` made GCC spill the vectors | 1 KB without a match, three alternating runs: 229 to 239 ns against 420 to 432 |
 | The codec's error messages are out of line, so its reads and writes are inlined | The same pair: `parse` 1,479 against 1,547, and `leaves` 715 against 763 |
 | A snapshot encodes a segment of the matching horizon once instead of copying it | Page faults of `snapshot`: 4,300/s against 6,200 |
 | `History::read_transfer` keeps up to 64 decoded frames or 32 MiB | CPU time of `history` for each of 1,000 consecutive payloads of a member: 398 and 389 us against 1,903 and 1,904 |
@@ -55,5 +56,8 @@ A flagged payment now also records a key of its debtor account and amount. Every
 | Prefaulting takes 5% of a replica under `batched` | It ends when the matching horizon is full, and runs at a low priority |
 | Padding short messages ourselves before OpenSSL's SHA-256 | 88 ns instead of 104 for one block, or about 1.5% of a replica. It would be cryptographic code of our own |
 | A payment with an identity probes up to nine flag keys without a prefetch, while the table in memory has any | Read, and not timed. Heavy plain traffic makes that table large |
+
+The audit of 1,220,000 plain payments on four shared cores ran at 74,000 (under `perf`) and 140,000 transfers/s, against 57,000 and 73,000 before. That host was too noisy for a comparison with 1.2.0.
+Its largest items are now libsodium's verifications, which are [deliberate](signature-tables.md), and SHA-256.
 
 So **`batched` is not shown to be as cheap as in 1.2.0.** The changes above save about 3% of a replica's time, by calculation from the microbenchmarks, and the gap was 19%. The rest is the work for keys that 1.2.0 does not keep.

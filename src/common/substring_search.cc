@@ -1,5 +1,6 @@
 #include "common/substring_search.h"
 
+#include <algorithm>
 #include <bit>
 
 #ifdef __SSE2__
@@ -23,7 +24,9 @@ size_t find_substring(std::string_view text, std::string_view pattern, size_t of
         _mm_and_si128(match_byte(0), match_byte(pattern.size() / 2)), match_byte(pattern.size() - 1)));
     for (; matches != 0; matches &= matches - 1) {
       const size_t match_offset = offset + std::countr_zero(matches);
-      if (text.substr(match_offset).starts_with(pattern)) return match_offset;
+      // A call of memcmp would make GCC keep the outer loop's variables on the stack.
+      if (std::mismatch(pattern.begin(), pattern.end(), &text[match_offset]).first == pattern.end())
+        return match_offset;
     }
   }
   // NOLINTEND(portability-simd-intrinsics)
