@@ -65,6 +65,32 @@ bool OpenTransfers::Handle::try_subscribe(const ReferenceKey& key, std::shared_p
   return true;
 }
 
+bool OpenTransfers::Handle::is_receipt_of_key() const {
+  if (entry_->key_match == ReceiptMatch::unknown) {
+    const ReferenceKey& key = get_reference_key();
+    const TransferBody body = entry_->receipt.value().get_transfer();
+    const bool is_same = body.fields.member == key.member && body.fields.reference == key.reference &&
+                         body.fields.created_at == key.created_at &&
+                         body.result.outcome != Outcome::duplicate;
+    entry_->key_match = is_same ? ReceiptMatch::same : ReceiptMatch::different;
+  }
+  return entry_->key_match == ReceiptMatch::same;
+}
+
+void OpenTransfers::Handle::prefetch_entry() const {
+  if (entry_ == nullptr) return;
+  __builtin_prefetch(&entry_->handle_count);
+  __builtin_prefetch(&entry_->has_receipt);
+  __builtin_prefetch(&entry_->receipt);
+}
+
+void OpenTransfers::Handle::prefetch_receipt() const {
+  if (const Receipt* receipt = find_receipt()) {
+    __builtin_prefetch(&receipt->get_range());
+    __builtin_prefetch(&receipt->get_range().receipts.certificate);
+  }
+}
+
 bool OpenTransfers::Handle::is_in_flight() const {
   return entry_ != nullptr && entry_->request_count > (has_request_ ? 1 : 0) && !entry_->has_receipt;
 }
@@ -77,15 +103,21 @@ void OpenTransfers::Handle::release_entry(const Receipt* receipt, bool is_receip
   if (entry_ == nullptr) return;
   Entry& entry = *std::exchange(entry_, nullptr);
   const bool had_request = std::exchange(has_request_, false);
+  if (std::exchange(is_subscriber_, false)) --entry.subscriber_count;
+  if (receipt == nullptr && !had_request) {
+    for (uint32_t count = entry.handle_count; count > 1;) {
+      if (entry.handle_count.compare_exchange_weak(count, count - 1)) return;
+    }
+  }
   Shard& shard = *entry.shard;
   const std::lock_guard lock(shard.mutex);
-  if (std::exchange(is_subscriber_, false)) --entry.subscriber_count;
   if (--entry.handle_count == 0) {
     shard.entries.erase(uint64_t{entry.key});
     return;
   }
   if (receipt != nullptr && !entry.has_receipt) {
     entry.receipt = *receipt;
+    entry.receipt_id = receipt->get_leaf().id;
     entry.is_receipt_new = is_receipt_new;
     entry.has_receipt = true;
     for (const auto& [events, call_id] : std::exchange(entry.subscribers, {}))

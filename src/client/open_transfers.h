@@ -20,6 +20,9 @@ class OpenTransfers {
   struct Shard;
 
  public:
+  // How many handles a loop prefetches ahead.
+  static constexpr size_t prefetch_distance = 8;
+
   // What the copies of a transfer store once for all of them.
   struct Content {
     TransferRequest request;
@@ -63,6 +66,13 @@ class OpenTransfers {
     bool try_subscribe(const ReferenceKey& key, std::shared_ptr<ReceiptEvents> events, uint64_t call_id);
     // Requires a subscription. The key of all subscribers, with the transfer's created_at.
     const ReferenceKey& get_reference_key() const { return *entry_->reference_key; }
+    // Requires a subscription and a receipt. Whether that is the use of get_reference_key.
+    bool is_receipt_of_key() const;
+    // Requires a receipt.
+    EntryId get_receipt_id() const { return entry_->receipt_id; }
+    // The entries of a backlog are in no CPU cache. A loop calls these for later handles, in this order.
+    void prefetch_entry() const;
+    void prefetch_receipt() const;
     // Requires a receipt. Whether a call of the context has created its entry.
     bool is_receipt_new() const { return entry_->is_receipt_new; }
     // The final receipt that another call has had, or null. It is valid until release_entry.
@@ -108,9 +118,9 @@ class OpenTransfers {
     uint64_t key = 0;
     Timestamp created_at = 0;
     const void* owner = nullptr;
-    // The shard's mutex guards the next five.
-    uint32_t handle_count = 0;
-    uint32_t subscriber_count = 0;  // Of those handles.
+    std::atomic<uint32_t> handle_count = 0;      // It rises, or falls to 0, only under the shard's mutex.
+    std::atomic<uint32_t> subscriber_count = 0;  // Of those handles.
+    // The shard's mutex guards the next three.
     std::unique_ptr<const Content> content;
     std::unique_ptr<const ReferenceKey> reference_key;
     std::vector<std::pair<std::shared_ptr<ReceiptEvents>, uint64_t>> subscribers;
@@ -121,8 +131,10 @@ class OpenTransfers {
     std::atomic<uint32_t> request_count = 0;
     std::atomic<bool> has_receipt = false;
     std::atomic<ReceiptMatch> receipt_match = ReceiptMatch::unknown;  // With `content`.
-    // These two are constant once has_receipt is set.
+    std::atomic<ReceiptMatch> key_match = ReceiptMatch::unknown;      // With `reference_key`.
+    // These three are constant once has_receipt is set.
     bool is_receipt_new = false;
+    EntryId receipt_id;
     std::optional<Receipt> receipt;
   };
   struct alignas(64) Shard {

@@ -8,16 +8,6 @@ namespace {
 
 constexpr Duration poll_check_period = std::chrono::milliseconds(5);
 
-// Whether a replica would answer the poll with the receipt of `transfer`, which is `leaf`.
-bool is_poll_answer(const Leaf& leaf, const OpenTransfers::Handle& transfer, bool has_created_at) {
-  const ReferenceKey& key = transfer.get_reference_key();
-  const auto& body = std::get<TransferBody>(leaf.body);
-  // Before format version 4, a UUID can have had several uses, of which a replay need not be the latest.
-  return body.fields.member == key.member && body.fields.reference == key.reference &&
-         body.fields.created_at == key.created_at && body.result.outcome != Outcome::duplicate &&
-         (has_created_at || transfer.is_receipt_new());
-}
-
 }  // namespace
 
 OpenTransfers::Handle StatusPolls::find_transfer(const StatusQuery& query) {
@@ -97,19 +87,31 @@ void StatusPolls::answer_polls(const std::vector<uint64_t>& poll_ids) {
   ClientContext& context = connections_.get_context();
   const LogIndex commit_index = context.get_commit_index();
   ReceiptValidityCache validity(context);
-  for (const uint64_t poll_id : poll_ids) {
-    Poll* stored_poll = find_poll(poll_id);
+  constexpr size_t distance = OpenTransfers::prefetch_distance;
+  const auto find_later_poll = [&](size_t index) {
+    return index < poll_ids.size() && poll_ids[index] >= first_poll_id_
+               ? &polls_[poll_ids[index] - first_poll_id_]
+               : nullptr;
+  };
+  for (size_t index = 0; index < poll_ids.size(); ++index) {
+    if (const Poll* later = find_later_poll(index + distance)) {
+      __builtin_prefetch(&later->callback);
+      __builtin_prefetch(&later->include_receipt);
+    }
+    if (const Poll* later = find_later_poll(index + distance / 2)) later->transfer.prefetch_entry();
+    Poll* stored_poll = find_poll(poll_ids[index]);
     if (stored_poll == nullptr) continue;
     Poll poll = std::exchange(*stored_poll, {});
     --poll_count_;
     const Receipt& receipt = *poll.transfer.find_receipt();
-    const Leaf leaf = receipt.get_leaf();
-    if (!is_poll_answer(leaf, poll.transfer, poll.has_created_at) || !validity.is_receipt_valid(receipt)) {
+    // Before format version 4, a UUID can have had several uses, of which a replay need not be the latest.
+    if (!poll.transfer.is_receipt_of_key() || !(poll.has_created_at || poll.transfer.is_receipt_new()) ||
+        !validity.is_receipt_valid(receipt)) {
       start_read(std::move(poll), /*is_limited=*/false);
       continue;
     }
     poll.callback(TransferAnswer{.status = TransferStatus::committed,
-                                 .id = leaf.id,
+                                 .id = poll.transfer.get_receipt_id(),
                                  .receipt = poll.include_receipt ? std::optional(receipt) : std::nullopt,
                                  .commit_index = commit_index});
   }

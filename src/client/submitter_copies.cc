@@ -10,8 +10,8 @@ namespace {
 // While another client has the next transfer in flight.
 constexpr Duration copy_check_interval = std::chrono::milliseconds(5);
 
-TransferAnswer create_shared_answer(const Receipt& receipt) {
-  return {TransferStatus::committed, receipt.get_leaf().id, receipt, /*is_replay=*/true};
+TransferAnswer create_shared_answer(const OpenTransfers::Handle& transfer) {
+  return {TransferStatus::committed, transfer.get_receipt_id(), *transfer.find_receipt(), /*is_replay=*/true};
 }
 
 // An exception of the callback must not pass for an error in a response.
@@ -126,7 +126,7 @@ void Submitter::deliver_shared_receipts(std::vector<TransferCopy>& copies) {
   for (TransferCopy& copy : copies) {
     const Receipt* receipt = copy.transfer.find_content_receipt(connections_.get_name());
     if (receipt == nullptr || !validity.is_receipt_valid(*receipt)) continue;
-    deliver_copy_result(copy, create_shared_answer(*receipt));
+    deliver_copy_result(copy, create_shared_answer(copy.transfer));
   }
   // A client without a request of its own has no reason to suspect its origin.
   if (std::erase_if(copies, [](const TransferCopy& copy) { return !copy.callback; }) > 0 && batches_.empty())
@@ -146,7 +146,7 @@ void Submitter::deliver_shared_receipts(TransferBatch& batch) {
     const size_t byte_count = estimate_transfer_bytes(transfer);
     batch.byte_count -= byte_count;
     queue_.release_bytes(byte_count);
-    call.deliver_result(create_shared_answer(*receipt));
+    call.deliver_result(create_shared_answer(call.transfer));
     if (batches_.empty()) stream_.record_receipt();
     return true;
   });

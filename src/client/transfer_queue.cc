@@ -120,8 +120,12 @@ std::vector<TransferCopy> TransferQueue::take_copies(
   const std::lock_guard lock(mutex_);
   for (; copies.size() < max_taken_copy_count && (is_due_only ? is_first_copy_due() : !copies_.empty()) &&
          should_take(copies_.front());
-       copies_.pop_front())
+       copies_.pop_front()) {
+    if (copies_.size() > OpenTransfers::prefetch_distance)
+      copies_[OpenTransfers::prefetch_distance].transfer.prefetch_entry();
+    copies_.front().transfer.prefetch_receipt();
     copies.push_back(std::move(copies_.front()));
+  }
   unanswered_bytes_ -= copies.size() * transfer_overhead_bytes;
   return copies;
 }
