@@ -46,7 +46,8 @@ class Client {
   // with `invalid_argument`, or with `overloaded` above max_queue_bytes. After a timeout (`unavailable`)
   // the outcome is unknown: submit the same transfer again, or query its reference.
   // A UUID executes once at any age, whatever its created_at. With `link`, the transfer also fails if an
-  // earlier one of its TransferChain does.
+  // earlier one of its TransferChain does. If an earlier one is postdated and opens or credits an account of
+  // this member, the call and its timeout begin once that one has its answer.
   void submit_transfer_async(const TransferRequest& transfer, Callback<TransferAnswer> callback,
                              ChainLink link = {});
   TransferAnswer submit_transfer(const TransferRequest& transfer);

@@ -457,8 +457,13 @@ void Reader::request_confirmation(const std::shared_ptr<ReadType>& read, Replica
 template <typename ReadType>
 void Reader::reset_exhausted_exclusions(ReadType& read) {
   ReplicaTracker& tracker = connections_.get_context().get_tracker();
-  if (tracker.find_nearest_replica(0, read.get_excluded_replicas(), Clock::now()) == no_replica)
-    read.failed_replicas = read.unconfirmed_replicas = 0;
+  const TimePoint now = Clock::now();
+  const ReplicaSet excluded_replicas = read.get_excluded_replicas();
+  // While no voter is known to be healthy, each is a candidate.
+  const bool has_candidate = tracker.find_nearest_replica(0, 0, now) == no_replica
+                                 ? (tracker.get_voters() & ~excluded_replicas) != 0
+                                 : tracker.find_nearest_replica(0, excluded_replicas, now) != no_replica;
+  if (!has_candidate) read.failed_replicas = read.unconfirmed_replicas = 0;
 }
 
 template <typename ReadType>

@@ -29,6 +29,16 @@ TransferAnswer create_replay_answer(TransferAnswer original) {
   return original;
 }
 
+// A replica executes a transfer that is up to 5 s ahead. The other half is a margin for this host's clock.
+constexpr Duration max_funding_lead = std::chrono::milliseconds(2500);
+
+// Such a transfer leaves the signed order while it waits, although later ones can depend on it.
+bool is_postdated_funding(const TransferRequest& transfer, std::string_view member) {
+  return (transfer.operation == Operation::open_account ||
+          get_account_owner(transfer.creditor_account) == member) &&
+         transfer.created_at > get_current_timestamp() + max_funding_lead.count();
+}
+
 bool is_resolved_by_caller(const TransferCondition& condition) {
   return condition.is_checked || condition.identity;
 }
@@ -72,6 +82,20 @@ ReferenceResolver::ReferenceResolver(Connections& connections, Reader& reader, S
 
 void ReferenceResolver::submit_transfer(const TransferRequest& transfer, Callback<TransferAnswer> callback,
                                         ChainLink link) {
+  if (!link.defers_calls()) return start_transfer(transfer, std::move(callback), std::move(link));
+  link.defer_call(
+      [this, transfer, link, callback = std::move(callback)] { start_transfer(transfer, callback, link); });
+}
+
+void ReferenceResolver::start_transfer(const TransferRequest& transfer, Callback<TransferAnswer> callback,
+                                       ChainLink link) {
+  if (link && is_postdated_funding(transfer, connections_.get_name())) {
+    link.begin_barrier();
+    callback = [link, inner = std::move(callback)](Result<TransferAnswer> result) {
+      inner(std::move(result));
+      link.end_barrier();
+    };
+  }
   std::optional<TransferRequest> normalized;
   if (!is_normalized_reference(transfer.reference))
     normalized.emplace(transfer).reference = normalize_reference(transfer.reference);
@@ -86,7 +110,11 @@ void ReferenceResolver::submit_by_reference(TransferRequest transfer, Callback<T
                                             ChainLink link) {
   transfer.reference = normalize_reference(transfer.reference);
   transfer.created_at = 0;
-  reference_merger_.submit_transfer(transfer, std::move(callback), std::move(link));
+  if (!link.defers_calls())
+    return reference_merger_.submit_transfer(transfer, std::move(callback), std::move(link));
+  link.defer_call([this, transfer = std::move(transfer), link, callback = std::move(callback)] {
+    reference_merger_.submit_transfer(transfer, callback, link);
+  });
 }
 
 void ReferenceResolver::send_with_current_time(TransferRequest transfer, Callback<TransferAnswer> callback,

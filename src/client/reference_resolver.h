@@ -26,6 +26,8 @@ class ReferenceResolver {
     bool has_created_at = true;  // Otherwise the library has chosen it.
   };
 
+  // The chain does not defer this call, or no longer.
+  void start_transfer(const TransferRequest& transfer, Callback<TransferAnswer> callback, ChainLink link);
   void send_with_current_time(TransferRequest transfer, Callback<TransferAnswer> callback, TimePoint deadline,
                               CallRelations relations);
   void send_transfer(const TransferRequest& transfer, Call call);

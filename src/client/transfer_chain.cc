@@ -1,5 +1,7 @@
 #include "client/transfer_chain.h"
 
+#include <utility>
+
 #include "api/lost_entries.h"
 
 namespace lemark {
@@ -17,6 +19,33 @@ void ChainLink::record_failure(const Error& error) const {
 Error ChainLink::create_stop_error() const {
   const std::lock_guard lock(state_->mutex);
   return state_->error.value();
+}
+
+void ChainLink::begin_barrier() const {
+  const std::lock_guard lock(state_->mutex);
+  state_->defers_calls = state_->has_barrier = true;
+}
+
+void ChainLink::end_barrier() const {
+  std::unique_lock lock(state_->mutex);
+  state_->has_barrier = false;
+  if (std::exchange(state_->is_starting_calls, true)) return;
+  while (!state_->has_barrier && !state_->deferred_calls.empty()) {
+    std::function<void()> start_call = std::move(state_->deferred_calls.front());
+    state_->deferred_calls.pop_front();
+    lock.unlock();
+    std::exchange(start_call, nullptr)();
+    lock.lock();
+  }
+  state_->is_starting_calls = false;
+  state_->defers_calls = state_->has_barrier;
+}
+
+void ChainLink::defer_call(std::function<void()> start_call) const {
+  std::unique_lock lock(state_->mutex);
+  if (state_->defers_calls) return state_->deferred_calls.push_back(std::move(start_call));
+  lock.unlock();
+  start_call();
 }
 
 }  // namespace lemark

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <atomic>
+#include <deque>
+#include <functional>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -21,12 +23,24 @@ class ChainLink {
   // Requires is_stopped. It has the code of the earlier transfer's error.
   Error create_stop_error() const;
 
+  // From begin_barrier to end_barrier, the chain's further calls are deferred. end_barrier starts them in
+  // order, until one begins another barrier.
+  void begin_barrier() const;
+  void end_barrier() const;
+  bool defers_calls() const { return state_ != nullptr && state_->defers_calls; }
+  // Runs `start_call` after the deferred calls, which may be now.
+  void defer_call(std::function<void()> start_call) const;
+
  private:
   friend class TransferChain;
   struct State {
     std::atomic<uint64_t> failed_index = UINT64_MAX;  // The lowest.
-    std::mutex mutex;
-    std::optional<Error> error;  // Of that transfer. Guarded by `mutex`.
+    std::atomic<bool> defers_calls = false;           // While `has_barrier` or `is_starting_calls`.
+    std::mutex mutex;                                 // Guards the rest.
+    std::optional<Error> error;                       // Of the transfer at failed_index.
+    std::deque<std::function<void()>> deferred_calls;
+    bool has_barrier = false;
+    bool is_starting_calls = false;
   };
 
   ChainLink(std::shared_ptr<State> state, uint64_t index) : state_(std::move(state)), index_(index) {}

@@ -30,3 +30,32 @@ def test_gateway_pays_while_many_postdated_transfers_wait(cluster, tmp_path):
     finally:
         gateway.process.kill()
         executor.shutdown()
+
+
+def test_debit_waits_for_the_postdated_funding_of_its_array(cluster, tmp_path):
+    cluster.run_command("account", "open", "--account", "bank01/payouts", "--currency", "EUR")
+    gateway = Gateway(cluster, "bank01", tmp_path / "token")
+    now = get_current_time()
+    fundings = [
+        {
+            "reference": f"funding{seconds}",
+            "creditor_account": "bank01/payouts",
+            "amount": "1.00",
+            "currency": "EUR",
+            "created_at": (now + timedelta(seconds=seconds)).isoformat(),
+        }
+        for seconds in (8, 11)
+    ]
+    debit = {
+        "reference": "debit",
+        "debtor_account": "bank01/payouts",
+        "creditor_account": "bank02",
+        "amount": "2.00",
+        "currency": "EUR",
+    }
+    try:
+        status, answers = gateway.send_request("POST", "/v1/transfers", [*fundings, debit])
+    finally:
+        gateway.process.kill()
+    assert status == 200, answers
+    assert [answer["outcome"] for answer in answers] == ["settled"] * 3

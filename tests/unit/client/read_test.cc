@@ -242,6 +242,13 @@ TEST_F(ReadTest, ForgedNewerBalanceIsNotConfirmed) {
   cluster_.set_behavior(1, {.edit_balance_response = forge_answer, .on_watch = [] {}});
   while (cluster_.get_log(1).min_commit_indexes.size() < 4)
     ASSERT_EQ(client_->get_balance({"bank01", "EUR"}).balance_minor, -100);
+  // A failed pair is not asked again while other voters remain.
+  const auto unmeasured_client = create_unmeasured_client();
+  for (int count = 0; count < 2 * replica_count; ++count) {
+    const size_t forged_count = cluster_.get_log(1).min_commit_indexes.size();
+    ASSERT_EQ(unmeasured_client->get_balance({"bank01", "EUR"}).balance_minor, -100);
+    ASSERT_LE(cluster_.get_log(1).min_commit_indexes.size() - forged_count, 2 * replica_count);
+  }
 }
 
 TEST_F(ReadTest, PayloadIsNotLostWithoutASignedRange) {
