@@ -30,18 +30,18 @@ def run_members(cluster: Cluster, options: argparse.Namespace, outage_seconds: f
                 **flags: object) -> list[list[Report]]:
     """Returns the lines of each process. The last one is its summary."""
     process_ids = [replica["pid"] for replica in cluster.get_replicas()]
-    processes = [subprocess.Popen(
-        [options.program, f"--directory={cluster.directory}", f"--member=bank{index % options.members + 1:02}",
-         *options.load_arguments, *(f"--{name}={value}" for name, value in flags.items())],
-        stdout=subprocess.PIPE, text=True) for index in range(options.processes)]
+    command = [options.program, f"--directory={cluster.directory}", *options.load_arguments,
+               *(f"--{name}={value}" for name, value in flags.items())]
+    processes = [subprocess.Popen([*command, f"--member=bank{index % options.members + 1:02}"],
+                                  stdout=subprocess.PIPE, text=True) for index in range(options.processes)]
     outputs = [process.stdout for process in processes if process.stdout is not None]
     first_lines = [output.readline() for output in outputs]
     with ThreadPoolExecutor(len(outputs)) as executor:
-        other_lines = executor.map(lambda output: output.readlines(), outputs)
+        other_lines = [executor.submit(output.readlines) for output in outputs]
         if outage_seconds > 0:
             time.sleep(1)
             pause_replicas(process_ids, outage_seconds)
-        reports = [[json.loads(line) for line in [first, *lines]]
+        reports = [[json.loads(line) for line in [first, *lines.result()]]
                    for first, lines in zip(first_lines, other_lines)]
     if any([process.wait() for process in processes]):
         raise RuntimeError(f"{options.program} failed")
@@ -73,7 +73,8 @@ def measure_backlog(options: argparse.Namespace) -> Report:
         burst_rate = 0 if is_outage else 3 * peak_rate / options.processes - rate
         reports = run_members(cluster, options, options.duration if is_outage else 0, rate=rate,
                               duration=options.duration + options.recovery, burst_rate=burst_rate,
-                              burst_duration=options.duration, max_duration=options.duration + 2 * options.recovery)
+                              burst_duration=options.duration,
+                              max_duration=options.duration + 2 * options.recovery)
     if options.verbose:
         print(*reports[0][:-1:4], sep="\n", file=sys.stderr)
     start_seconds = options.duration + 1 if is_outage else 0
