@@ -31,6 +31,13 @@ A fixed 100 ms [gained a fifth on such machines](where-the-time-goes.md#the-orig
 Now the equal share also covers the last 0.4 s's mean latency minus its least, up to 100 ms in all. With a constant latency nothing changes, so the tests of the 50 ms are unchanged.
 In `LimitCoversJitterOfPreemptedStages`, three stages that each pass 100 MB/s between their pauses complete 73 MB/s instead of 59.
 
+These two changes alone, on three sites with 105,000/s offered for 8 s, in alternating runs. Other tenants took much CPU from the member hosts.
+
+| | Receipts/s | Smallest members' p99, s |
+|---|---|---|
+| Before | 91,800; 76,100; 75,800 | 4.6; 5.8; 5.5 |
+| After | 96,900; 96,100; 92,700 | 1.7; 0.6; 6.4 |
+
 **Equal rates.** In the simulator, a follower does not verify its own blocks. So the origin with the least rate has the most work, falls behind the quorum, and then gets a still lower rate.
 It began because an origin with a short latency kept the floor of 1 MiB, while the others' fell. Now the floor follows the ledger's rate at every origin with a backlog, except during a stall.
 
@@ -69,6 +76,11 @@ The floors are capped at 1 MiB, so this part changes a follower's window only be
 | `FairQueue` never erases a key | At most 256 per member. Erasing would allocate for each batch at a light load |
 | `RetryLookup` starts any number of jobs | Credits bound them. One at a time would serialize the disk reads of a repeated file |
 | Its lookup for a first attempt | A test against the snapshot's time must allow 5 s of skew, and snapshots came every 8 s. A probe on the replica thread would visit every run of the key |
+
+## An idle origin refused requests
+
+Seed 3 of `controlled_backlog_drains_after_outage` had refusals after the backlog had drained. For 400 ms, an origin answered nothing but `OVERLOADED`.
+Each new request was younger than the recent ones, so it was refused, and only an admitted request tested whether the origin was idle. Now every request does. The test is `RefusedRequestsDoNotKeepTheLimitOfAnIdleOrigin`.
 
 ## Wrong guesses
 

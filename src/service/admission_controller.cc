@@ -45,13 +45,16 @@ void AdmissionController::Ticket::leave_queue() {
   controller_.remove_waiting_batch(*account_);
 }
 
+// What was measured before an idle time says nothing about the new load.
+void AdmissionController::reset_limit_if_idle(Duration now) {
+  if (waiting_count_ > 0 || now <= period_.start_time + 2 * interval) return;
+  period_ = {.start_time = now};
+  standing_period_count_ = 0;
+  is_limiting_ = false;
+}
+
 void AdmissionController::add_waiting_batch(Account& account, Duration now) {
-  // What was measured before an idle time says nothing about the new load.
-  if (waiting_count_ == 0 && now > period_.start_time + 2 * interval) {
-    period_ = {.start_time = now};
-    standing_period_count_ = 0;
-    is_limiting_ = false;
-  }
+  reset_limit_if_idle(now);
   ++waiting_count_;
   if (account.waiting_count_++ == 0) ++waiting_member_count_;
 }
@@ -101,6 +104,7 @@ std::optional<Duration> AdmissionController::find_retry_delay(Account& account,
                                                               const std::function<Duration()>& get_age,
                                                               Duration now) {
   const std::scoped_lock lock(mutex_);
+  reset_limit_if_idle(now);
   if (!is_limiting_) return std::nullopt;
   const double member_rate =
       departures_per_second_ / static_cast<double>(std::max<size_t>(waiting_member_count_, 1));

@@ -86,6 +86,7 @@ class AdmissionController {
     bool has_refusal = false;
   };
 
+  void reset_limit_if_idle(Duration now);
   void add_waiting_batch(Account& account, Duration now);
   void remove_waiting_batch(Account& account);
   void record_delay(Duration delay, bool is_counted, Duration now);

@@ -120,6 +120,18 @@ TEST_F(AdmissionControllerTest, SpreadsRetriesAtTheRateOfTheQueue) {
   EXPECT_NEAR(delays.back() / 1ms, delays.front() / 1ms + 200, 20);
 }
 
+// Each new request is younger than the recent ones of the backlog.
+TEST_F(AdmissionControllerTest, RefusedRequestsDoNotKeepTheLimitOfAnIdleOrigin) {
+  for (int step = 0; step < 1000; ++step) {
+    for (int count = 0; count < 300; ++count) try_submit_request(members_[0], 1s + 1ms * count);
+    simulate_load(1ms, {0, 0}, 10);
+  }
+  members_[0].tickets.clear();
+  for (const Duration end_time = now_ + 2 * AdmissionController::interval; now_ <= end_time; now_ += 10ms)
+    try_submit_request(members_[0]);
+  EXPECT_TRUE(try_submit_request(members_[0]));
+}
+
 TEST_F(AdmissionControllerTest, IdleTimeEndsTheLimit) {
   simulate_load(2s, {30, 0}, 10);
   members_[0].tickets.clear();
