@@ -209,6 +209,7 @@ Each entry records one bug of release 1.1.0 or later: who found it, how it showe
 | [gateway-mismatched-tls-key](bug-gateway-mismatched-tls-key.md) | The gateway started with a TLS key that was not its certificate's |
 | [gateway-outdated-configuration](bug-gateway-outdated-configuration.md) | The gateway judged a request by an outdated configuration |
 | [lagging-replica-refusals](bug-lagging-replica-refusals.md) | A replica that was behind gave final refusals |
+| [polls-delay-reads](bug-polls-delay-reads.md) | A member's polls and refusals delayed its other reads |
 | [one-party-displaces-reads](bug-one-party-displaces-reads.md) | One party's reads displaced those of the others |
 | [own-rejection-as-replay](bug-own-rejection-as-replay.md) | A call marked its own new AM05 entry as a replay |
 | [payload-of-revoked-receipt](bug-payload-of-revoked-receipt.md) | Python returned another payment's payload for a revoked receipt |

@@ -29,3 +29,13 @@ def test_small_members_of_a_crowded_origin_are_served() -> None:
 @pytest.mark.parametrize("delay", ["a_stall", "slow_syncs"])
 def test_resubmission_on_another_stream_is_not_ordered(delay: str) -> None:
     assert run_scenario(f"resubmission_during_{delay}_is_not_ordered", "the copy was ordered")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each refusal or timeout fails the successors")
+def test_clients_that_keep_sending_keep_the_goodput() -> None:
+    assert run_scenario("surge_of_ordered_streams_keeps_goodput", "the goodput is")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the resubmissions exceed the capacity")
+def test_backlog_of_a_resubmitting_member_drains() -> None:
+    assert run_scenario("backlog_of_ordered_streams_drains", "the backlog has")
