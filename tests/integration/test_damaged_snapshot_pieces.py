@@ -13,7 +13,6 @@ SETTINGS = {"snapshot_interval_entry_count": 2000, "segment_bytes": 16384}
 MIN_RUN_BYTES = 8000
 
 
-@pytest.mark.sanitizer
 @pytest.mark.parametrize("has_certified_file", [True, False])
 def test_damaged_runs_cost_at_most_one_reload(start_cluster, has_certified_file):
     """The log of r2 does not reach back to genesis, and its retries read every run."""
