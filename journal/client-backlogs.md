@@ -42,7 +42,7 @@ The changes were not measured apart, except for the polls. The testers' patches 
 | An outage of 5 s, every 300 ms on the same client | 1.17 | 60; 51 us |
 | The same on the next client | 0.58 | 49; 91 us |
 | A burst of 3 s, three processes, on the next client | 0.57 | 62; 107 us |
-| An outage of 8 s, on the next client with a poll each; before the prefetching | 0.37 | 70; 187 us |
+| An outage of 10 s, on the next client with a poll each. All were answered within 15 s | 0.31 | 61; 174 us |
 | An outage of 5 s, default batches, on the next client with a poll each | 0.17 | 7; 40 us |
 | A burst of 4 s, four processes, a timeout of 2 s, at once after each error | 0.57 | 66; 98 us |
 
@@ -59,9 +59,10 @@ So the cost per *call* is independent of the backlog, but the calls per receipt 
 | A shared key, subscription by the caller's thread, and 400 reads a second | 187 us |
 | In default batches: before; after prefetching and a release without a lock | 53; 40 us |
 
-Wrong guess: that notifying polls instead of scanning them would suffice. That version still collapsed after an outage of 10 s. The final one was run only with shorter outages.
+Wrong guess: that notifying polls instead of scanning them would suffice. That version still collapsed after an outage of 10 s.
 
 ## Not built
 
 - **Sending only the oldest batch after a gap or a refusal.** The counted runs had under 100 refusals and no skipped batch, so this host could show no gain, and it costs a round trip.
+- **A faster tail on three sites.** Once only the two largest members had a backlog, the ledger completed 55,000 to 80,000 of 160,000/s, without a queue at their origin. Their generators have at most four threads, which may be the limit; that was not measured.
 - **A faster signature.** libsodium is most of the 50 to 65 us of a singly signed transfer, and a replacement would have to run in constant time.
