@@ -198,6 +198,7 @@ Each entry records one bug of release 1.1.0 or later: who found it, how it showe
 | [gateway-after-state-directory-loss](bug-gateway-after-state-directory-loss.md) | A running gateway failed after the loss of its state directory |
 | [only-attempt-reported-as-replay](bug-only-attempt-reported-as-replay.md) | A payment's only attempt was reported as a replay |
 | [outdated-lookup-retries](bug-outdated-lookup-retries.md) | `submit` gave up after ten outdated lookups |
+| [python-debit-overtakes-postdated-funding](bug-python-debit-overtakes-postdated-funding.md) | A Python debit overtook the postdated funding of its list |
 | [python-resend-order](bug-python-resend-order.md) | The Python client resent its batches in any order |
 | [slow-site-holds-reads](bug-slow-site-holds-reads.md) | A slow site held a client's reads |
 | [slow-link-to-one-site](bug-slow-link-to-one-site.md) | A client on a slow link discarded every answer while it reached only one site |

@@ -100,7 +100,7 @@ class Client:
         # By whether their transfers become valid within the timeout.
         self._postdated_submitters: dict[bool, Submitter] = {}
         self._thread_state = threading.local()  # Has `sequences`, the TransferSequence of each submitter.
-        self._has_sent_funding = False  # A transfer that opens or credits an account of this member.
+        self._has_sent_funding = False
         self._postdated_lock = threading.Lock()
         self._postdated_interval = timedelta(seconds=timeout) + _MAX_CLOCK_SKEW
 
@@ -442,6 +442,10 @@ class Client:
                 "nothing was sent. Create a Client in each process"
             )
 
+    def _is_funding(self, transfer: Transfer) -> bool:
+        """Whether it opens or credits an account of this member."""
+        return transfer.creditor_account.partition("/")[0] in ("", self.name)
+
     def _select_submitter(self, transfers: list[Transfer]) -> Submitter:
         """A submitter sends nothing past a refused batch, so postdated transfers have their own.
 
@@ -451,7 +455,7 @@ class Client:
         now = datetime.now(timezone.utc)
         created_at = limit = now + _MAX_CLOCK_SKEW
         for transfer in transfers:
-            if transfer.creditor_account.partition("/")[0] in ("", self.name):
+            if self._is_funding(transfer):
                 self._has_sent_funding = True
             if transfer.created_at and transfer.created_at > created_at:
                 created_at = transfer.created_at
@@ -498,4 +502,7 @@ class Client:
         elif transfer.created_at is None or is_uuid(transfer.reference):
             submission.condition = CHECKED_CONDITION
         submission.has_created_at = transfer.created_at is not None
+        # The other half is a margin for this host's clock.
+        if self._is_funding(transfer) and created_at > datetime.now(timezone.utc) + _MAX_CLOCK_SKEW / 2:
+            submission.funding_time = created_at
         return submission

@@ -44,6 +44,9 @@ class Submission:
     sequence: TransferSequence
     deadline: float = 0.0
     has_created_at: bool = True  # Otherwise the library has chosen it.
+    # The created_at of a postdated funding. A batch has one value, since any entry of it would let the
+    # later batches pass the funding.
+    funding_time: datetime | None = None
     is_resolved_by_caller: bool = False  # The result can have a skip_reason.
     expiry_error: LemarkError | None = None  # Replaces the result EXPIRED.
     skipped_attempts: tuple[BatchAttempts, ...] = ()  # Those of the same call in earlier batches.

@@ -99,7 +99,8 @@ class SubmissionQueue:
         while queue and len(batch) < MAX_BATCH_TRANSFER_COUNT:
             if not (submission := queue[0]).is_answered:
                 batch_bytes += len(submission.record) + len(submission.condition)
-                if batch_bytes > MAX_BATCH_BYTES:
+                has_other_time = batch and submission.funding_time != batch[0].funding_time
+                if batch_bytes > MAX_BATCH_BYTES or has_other_time:
                     break
                 batch.append(submission)
             queue.popleft()
