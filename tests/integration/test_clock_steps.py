@@ -42,7 +42,6 @@ def test_clock_that_steps_after_ledger_time_has_followed_expires_nothing(cluster
     assert not list(send_future_transfer(cluster, timedelta(days=10), "r1"))[-1].HasField("error")
     commit_index = cluster.get_metric("r1", "lemark_commit_index")
     wait_until(lambda: cluster.get_metric("r0", "lemark_commit_index") >= commit_index, "r0 has followed")
-    cluster.wait_until_healthy()
     late_clock.set_offset("+10d")
     cluster.run_command("replica", "transfer-leadership", "--to", "r0")
     assert get_statuses_around_reset(cluster, early_clock, late_clock) == ("UNAVAILABLE", "UNKNOWN")

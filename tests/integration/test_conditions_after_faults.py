@@ -32,7 +32,6 @@ def test_retry_after_a_reset_gets_its_receipt(start_cluster, tmp_path, is_checke
         clock.set_offset(offset)
         for name in cluster.get_replica_names():
             clock.start_replica(cluster, name)
-            cluster.stopped_names.discard(name)
         cluster.wait_for_leader()
 
     restart_replicas("+1d")

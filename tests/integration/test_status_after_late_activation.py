@@ -33,7 +33,6 @@ def test_later_use_does_not_commit_a_transfer_before_the_horizon(link, start_clu
     # Without r2, only r0 can lead, because it has the longest log.
     for name in ("r1", "r0"):
         clock.start_replica(cluster, name)
-        cluster.stopped_names.discard(name)
     wait_until(lambda: cluster.get_metric("r0", "lemark_configuration_number") == 1, "the window is longer")
 
     def check_awaits_expiry():

@@ -21,6 +21,7 @@ def test_replica_starts_with_an_unreadable_block_in_its_trace(cluster, tmp_path,
     options = ("--replica", "r2", "--timeout", 60)
     result = cluster.run_command("cluster", "start", *options, env=environment, check=False)
     assert result.returncode == 0, result.stderr
+    cluster.stopped_names.discard("r2")
     cluster.wait_until_healthy()
     cluster.stop_replica("r1")
     submit_history(cluster.connect_client("bank01"), "new", batch_count=1)

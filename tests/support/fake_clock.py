@@ -27,6 +27,7 @@ class FakeClock:
             "cluster", "start", "--replica", name, "--timeout", TIMEOUT_SECONDS, env=self.environment
         )
         assert self._library_path.name in Path(f"/proc/{cluster.get_pid(name)}/maps").read_text()
+        cluster.stopped_names.discard(name)
 
     def set_offset(self, offset):
         """Returns once the replicas have read `offset`, such as "+10d"."""
