@@ -223,6 +223,7 @@ Each entry records one bug of release 1.1.0 or later: who found it, how it showe
 | [python-long-list-retry](bug-python-long-list-retry.md) | The repetition of a long Python list never finished |
 | [python-postdated-transfer](bug-python-postdated-transfer.md) | One postdated transfer stopped a Python client |
 | [python-slow-link](bug-python-slow-link.md) | A large Python list never settled on a slow link |
+| [poll-before-upload](bug-poll-before-upload.md) | Python cancelled a large upload on a slow link, for a poll that had started just before it |
 | [python-slow-lookups](bug-python-slow-lookups.md) | A Python list of archived payments was never answered |
 | [recovery-prepared-again](bug-recovery-prepared-again.md) | A running gateway kept a recovery that had been prepared again |
 | [replay-flag-of-lagging-origin](bug-replay-flag-of-lagging-origin.md) | Two calls each claimed to have made one payment |

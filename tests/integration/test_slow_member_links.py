@@ -3,7 +3,11 @@
 import base64
 import os
 from contextlib import ExitStack
+from unittest.mock import Mock
 
+from lemark.configuration import Replica
+from lemark.replica_tracker import ReplicaTracker
+from lemark.v1 import ledger_pb2
 from support.client_proxy import start_client_proxies
 from support.payments import CSV_HEADER, create_transfers, get_current_time
 
@@ -38,3 +42,23 @@ def test_large_list_settles_at_1_mbit_per_second(cluster):
             proxy.is_duplex = True
         answers = client.submit_transfers(create_transfers("large", 1000, payload=os.urandom(1000)))
         assert sum(answer.is_settled for answer in answers) == 1000
+
+
+def test_python_cancels_an_upload_only_after_a_poll_that_started_later(monkeypatch):
+    """r0 answers no poll. The upload starts during the first one, which may thus wait behind it."""
+    replicas = [Replica(index, "a", "", b"", "", "", True) for index in range(3)]
+    status, upload = ledger_pb2.GetReplicaStatusResponse(leader_id=1), Mock()
+    monkeypatch.setattr(ReplicaTracker, "_run_polls", Mock())
+    monkeypatch.setattr(ReplicaTracker, "get_busy_seconds", Mock(return_value=0))
+    with ExitStack() as stack:
+
+        def poll_replicas(_):
+            if not tracker.has_large_upload(replicas[0]):
+                stack.enter_context(tracker.track_call(replicas[0], upload, 0, 1 << 20, is_upload=True))
+            return ((replica, status if replica.id else None, 0.001) for replica in replicas)
+
+        tracker = ReplicaTracker(poll_replicas)
+        for expected_cancel_count in (0, 1):
+            tracker._measure_replicas()
+            tracker._cancel_calls(0)
+            assert upload.cancel.call_count == expected_cancel_count

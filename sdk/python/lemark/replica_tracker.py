@@ -14,7 +14,7 @@ from collections import Counter
 from collections.abc import Callable, Collection, Iterator
 from contextlib import contextmanager, suppress
 from contextvars import ContextVar
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any
 
 from .configuration import Replica
@@ -82,6 +82,7 @@ class _TrackedCall:
     is_upload: bool
     excluded: Replica | None  # It cannot take the call instead.
     is_cancelled: bool = False
+    registration_time: float = field(default_factory=time.monotonic)
 
 
 @dataclass(slots=True)
@@ -115,6 +116,7 @@ class ReplicaTracker:
         self._slow_download_deadlines: dict[Replica, float] = {}
         self._round_trips: dict[str, float] = {}  # By site.
         self._healthy_replicas: set[Replica] = set()
+        self._health_time = 0.0  # The start of the poll that has set _healthy_replicas.
         # They have missed the latest poll. Set only while no majority answers, so that the above is stale.
         self._unreachable_replicas: set[Replica] = set()
         self._failure_deadlines: dict[Replica, float] = {}
@@ -311,6 +313,7 @@ class ReplicaTracker:
             }
             queue_delay_us = sorted(status.queue_delay_us for _, status, _ in answers)[-1 - minority_count]
             self._update_health(statuses, required_index, queue_delay_us, start_time)
+            self._health_time = start_time
 
     def _update_health(
         self,
@@ -352,6 +355,12 @@ class ReplicaTracker:
             large_calls = [item for item in self._calls.values() if item.byte_count >= _MIN_LARGE_CALL_BYTES]
             replicas = {item.replica for item in self._calls.values()}
             busy_replicas = set(filter(self.get_busy_seconds, replicas))
+            # A poll that started before an upload has no secondary channel, and can time out behind it.
+            busy_replicas.update(
+                item.replica
+                for item in large_calls
+                if item.is_upload and item.registration_time >= self._health_time
+            )
             cancelled_count = sum(item.is_cancelled for item in large_calls)
             for call, item in self._calls.items():
                 if (replica := item.replica) in busy_replicas:
