@@ -82,6 +82,14 @@ The floors are capped at 1 MiB, so this part changes a follower's window only be
 Seed 3 of `controlled_backlog_drains_after_outage` had refusals after the backlog had drained. For 400 ms, an origin answered nothing but `OVERLOADED`.
 Each new request was younger than the recent ones, so it was refused, and only an admitted request tested whether the origin was idle. Now every request does. The test is `RefusedRequestsDoNotKeepTheLimitOfAnIdleOrigin`.
 
+## Seeds 1 to 100
+
+| Scenario, unchanged | Seeds that fail |
+|---|---|
+| `overload_keeps_goodput_and_spares_small_member`, `controlled_overload_spares_small_member`, `controlled_surge_keeps_goodput_and_starves_no_transfer`, `longer_overload_spares_member_at_its_own_origin`, `backlog_drains_after_every_burst`, `controlled_backlog_drains_after_outage`, `slow_disks_cause_no_refusal` | None |
+| `backlog_drains_after_leader_kill` | 7 and 61, in its precondition of a backlog with resubmissions and polls. Seed 7 did so before |
+| `backlog_drains_after_outage`, and the two overloads of 6 s | Not completed |
+
 ## Wrong guesses
 
 - That the two scenarios of small members still failed on many seeds. That figure belongs to [a change that was not kept](one-batching-interval.md). The first had 0 of 20 even seeds over its limit before this work.
