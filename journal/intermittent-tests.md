@@ -38,3 +38,33 @@ A brief backlog at the first check now postpones the selection, where it cancell
 The first two keep their assertions. All three were [reviewed](changed-tests-of-version-5.md#second-review).
 
 `test_entries_between_two_lost_frames_keep_their_receipts_or_their_frames` failed once, for a [bug of the product](bug-backfill-replaces-frontier.md).
+
+## Repetitions
+
+The host had load averages of 70 to 190 on 32 cores. The code under test included the new backlog handling of both clients, except in the first three rows.
+
+| Test | Passed |
+|---|---|
+| `test_site_catches_up_after_an_outage_although_the_leader_has_a_slow_uplink` | 20 of 20 |
+| `test_bucket_with_a_private_authority_and_errors_of_status_200` | 20 of 20 |
+| `test_expired_status_survives_a_later_use_of_the_reference` | 20 of 20 |
+| `test_receipts_survive_power_losses_and_the_checker_finds_planted_stream_bugs` | 20 of 20 |
+| `test_lookups_leave_a_slow_site`, `test_lookups_leave_two_slow_sites` | 20 of 20 each |
+| `test_slow_link_carries_no_discarded_pages` | 20 of 20 at each rate |
+| `test_large_list_settles_at_1_mbit_per_second` | **19 of 20,** and 24 of 24 after [a fix of the Python library](bug-poll-before-upload.md) |
+
+All of `tests/fault` passed seven times, on three commits.
+
+## The mock's nearest replica
+
+`SubmitTest.SilentOriginIsReplacedAndGetsNoRetries` failed in 1 of 11 runs of `client_test`, since r0 got no batch at all. The tests of that fixture assume that r0 is the origin.
+But each mock replica has its own thread, and a client correctly leaves a replica whose status is 70 ms later than the majority's. Each status of the nearest replica now permits one of every other,
+unless a test has stopped, silenced or delayed it. No assertion changed. Three of these tests, run together on two busy cores, failed in 9 of 500 runs before, and in none of 500 after.
+
+## A wait that waited for nothing
+
+`FakeClock.start_replica` left its replica among the stopped ones, so `wait_until_healthy` skipped it, and the teardown accepted its exit. It no longer does.
+One such wait in `test_clock_steps.py` is removed: its r0 is 10 days behind the ledger, and never became healthy.
+
+**Unexplained.** `test_small_steps_of_running_replicas_expire_no_transfer` once found no leader for 120 s, and its logs were not kept. Its rolling restart lacked the wait for health.
+But 30 repetitions on two busy cores and 58 such restarts on one core all had a leader, so that is not shown to be the cause. An exit of a replica would now fail the teardown with its log.

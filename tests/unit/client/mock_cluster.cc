@@ -67,7 +67,10 @@ class MockCluster::Service {
         issue_server_identity(make_replica_key(id_)));
   }
 
-  void stop_server() { server_.reset(); }
+  void stop_server() {
+    is_stopped_ = true;
+    server_.reset();
+  }
 
   MockBehavior behavior;
   MockLog log;
@@ -111,6 +114,7 @@ class MockCluster::Service {
           to_proto(behavior.find_payments(from_proto(http2::parse_proto<v1::FindPaymentsRequest>(encoded)))));
       stream.finish_output();
     } else if (path.ends_with("/GetReplicaStatus")) {
+      if (!reserve_status_answer()) return false;
       const auto response = to_proto(ReplicaStatus{
           .id = id_,
           .term = mock_term,
@@ -205,8 +209,21 @@ class MockCluster::Service {
     return answer;
   }
 
+  // Each status of the nearest replica permits one of every other, unless a test has made it fail. A stalled
+  // thread of a loaded host would otherwise make the client leave that replica.
+  bool reserve_status_answer() {
+    const Service* nearest = cluster_.nearest_service_;
+    if (nearest == this) {
+      for (const auto& service : cluster_.services_) service->may_answer_status_ = true;
+    }
+    return nearest == nullptr || nearest->is_stopped_ || nearest->behavior.is_silent ||
+           nearest->behavior.status_delay > Duration() || std::exchange(may_answer_status_, false);
+  }
+
   MockCluster& cluster_;
   const ReplicaId id_;
+  bool may_answer_status_ = false;
+  std::atomic<bool> is_stopped_ = false;
   std::optional<http2::Server> server_;
 };
 
@@ -222,7 +239,11 @@ MockCluster::MockCluster(size_t replica_count, FormatVersion format_version)
   context_ = std::make_shared<ClientContext>(ConfigurationHistory(genesis_), 2);
 }
 
-MockCluster::~MockCluster() = default;
+// A service reads the others, so all stop before the first is destroyed.
+MockCluster::~MockCluster() {
+  context_.reset();
+  for (const auto& service : services_) service->stop_server();
+}
 
 std::unique_ptr<Client> MockCluster::create_client(ClientOptions options, const std::string& member,
                                                    const std::optional<SigningKey>& key) {
@@ -234,6 +255,7 @@ void MockCluster::set_nearest_replica(ReplicaId replica) {
   const std::lock_guard lock(mutex_);
   for (const auto& service : services_)
     service->distance = std::chrono::milliseconds(service == services_[replica] ? 0 : 10);
+  nearest_service_ = services_[replica].get();
   const ReplicaStatus status{.id = replica, .format_version = format_version_};
   context_->get_tracker().finish_poll(replica, &status, Clock::now());
 }

@@ -72,6 +72,7 @@ class MockCluster {
   std::vector<SharedBatch> batches_;
   ReplicaId leader_ = 0;
   std::vector<std::unique_ptr<Service>> services_;
+  const Service* nearest_service_ = nullptr;
   std::shared_ptr<ClientContext> context_;
 };
 
