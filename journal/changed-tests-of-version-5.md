@@ -94,7 +94,7 @@ The edits of this table are the reviewer's own, and only add assertions, cases o
 
 | Test | State |
 |---|---|
-| `test_repeated_large_batches.py` | **Restored** |
+| `test_repeated_large_batches.py` | **Not restored: it shows an open bug.** The file of 41293d79 passed 6 of 7 runs, in 270 to 390 s, although the links carry its 12 batches in 108 s. In the other, at a load average of 200, one batch of the Python client had no answer within 120 s. Its logs were not kept. The client's retries, which share the slow links between the replicas, are an untested guess |
 | Former expected failures | **Restored:** 10 s for the key's erasure, 10 s for the omitted promotion, and 5 s each for the trace's delivery and for the verdict, which a restart of the validator now separates |
 | `test_slow_link_carries_no_discarded_pages` | **As strict about the link's use:** its responses must fit into the original 30 s of the link, and take 22.3 s. The timeout stays at 45 s, so idle time of the link has more room than before. The read takes 24 s |
 | `generated_history_test` | **Restored at version 5 for messages whose transactions all have a `TxId`.** The others keep the flag, since nothing links their unflagged resend to its payment |
