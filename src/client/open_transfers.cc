@@ -10,18 +10,29 @@ namespace {
 constexpr Duration open_poll_interval = std::chrono::microseconds(2500);
 constexpr int max_open_poll_burst_count = 16;
 
-void publish_receipt(OpenTransfers::ReceiptEvents& events, uint64_t call_id) {
+void publish_event(OpenTransfers::ReceiptEvents& events, uint64_t call_id) {
   const std::lock_guard lock(events.mutex);
   events.call_ids.push_back(call_id);
 }
 
 }  // namespace
 
+void OpenTransfers::Entry::notify_subscribers() {
+  for (const auto& [events, call_id] : std::exchange(subscribers, {})) publish_event(*events, call_id);
+}
+
 void OpenTransfers::Handle::record_request(TimePoint submission_time, TimePoint now) {
   if (entry_ == nullptr) return;
   entry_->submission_time.store(submission_time, std::memory_order_relaxed);
   entry_->send_time.store(now, std::memory_order_relaxed);
   if (!std::exchange(has_request_, true)) ++entry_->request_count;
+}
+
+void OpenTransfers::Handle::record_unordered_request() {
+  if (entry_ == nullptr || entry_->is_unordered) return;
+  const std::lock_guard lock(entry_->shard->mutex);
+  entry_->is_unordered = true;
+  entry_->notify_subscribers();
 }
 
 TimePoint OpenTransfers::Handle::get_resend_time(TimePoint submission_time) const {
@@ -49,7 +60,8 @@ const Receipt* OpenTransfers::Handle::find_content_receipt(std::string_view memb
 bool OpenTransfers::Handle::try_subscribe(const ReferenceKey& key, std::shared_ptr<ReceiptEvents> events,
                                           uint64_t call_id) {
   const std::lock_guard lock(entry_->shard->mutex);
-  if (!entry_->has_receipt && entry_->handle_count == entry_->subscriber_count + 1) return false;
+  if (!entry_->has_receipt && (entry_->is_unordered || entry_->handle_count == entry_->subscriber_count + 1))
+    return false;
   auto& known_key = entry_->reference_key;
   if (!known_key)
     known_key =
@@ -58,7 +70,7 @@ bool OpenTransfers::Handle::try_subscribe(const ReferenceKey& key, std::shared_p
   is_subscriber_ = true;
   ++entry_->subscriber_count;
   if (entry_->has_receipt) {
-    publish_receipt(*events, call_id);
+    publish_event(*events, call_id);
   } else {
     entry_->subscribers.emplace_back(std::move(events), call_id);
   }
@@ -92,7 +104,8 @@ void OpenTransfers::Handle::prefetch_receipt() const {
 }
 
 bool OpenTransfers::Handle::is_in_flight() const {
-  return entry_ != nullptr && entry_->request_count > (has_request_ ? 1 : 0) && !entry_->has_receipt;
+  return entry_ != nullptr && entry_->request_count > (has_request_ ? 1 : 0) && !entry_->has_receipt &&
+         !entry_->is_unordered;
 }
 
 const Receipt* OpenTransfers::Handle::find_receipt() const {
@@ -103,8 +116,8 @@ void OpenTransfers::Handle::release_entry(const Receipt* receipt, bool is_receip
   if (entry_ == nullptr) return;
   Entry& entry = *std::exchange(entry_, nullptr);
   const bool had_request = std::exchange(has_request_, false);
-  if (std::exchange(is_subscriber_, false)) --entry.subscriber_count;
-  if (receipt == nullptr && !had_request) {
+  const bool was_subscriber = std::exchange(is_subscriber_, false);
+  if (entry.has_receipt && !had_request) {
     for (uint32_t count = entry.handle_count; count > 1;) {
       if (entry.handle_count.compare_exchange_weak(count, count - 1)) return;
     }
@@ -120,9 +133,9 @@ void OpenTransfers::Handle::release_entry(const Receipt* receipt, bool is_receip
     entry.receipt_id = receipt->get_leaf().id;
     entry.is_receipt_new = is_receipt_new;
     entry.has_receipt = true;
-    for (const auto& [events, call_id] : std::exchange(entry.subscribers, {}))
-      publish_receipt(*events, call_id);
   }
+  if (was_subscriber) --entry.subscriber_count;
+  if (entry.has_receipt || entry.handle_count == entry.subscriber_count) entry.notify_subscribers();
   if (had_request) --entry.request_count;
 }
 

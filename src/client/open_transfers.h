@@ -28,7 +28,7 @@ class OpenTransfers {
     TransferRequest request;
     TransferCondition condition;  // The one to send.
   };
-  // The IDs of the calls whose transfers have got a receipt.
+  // The IDs of the calls whose transfers have got a receipt, or have no call left that gets one soon.
   struct ReceiptEvents {
     std::mutex mutex;
     std::vector<uint64_t> call_ids;
@@ -48,7 +48,10 @@ class OpenTransfers {
     explicit operator bool() const { return entry_ != nullptr; }
     // The call from `submission_time` has a signed request from now until release_entry.
     void record_request(TimePoint submission_time = {}, TimePoint now = {});
-    // Whether another call has a request, and no call has had a receipt.
+    // The request has left its StreamOrder, since it can wait for its created_at or for an archive. It delays
+    // no later call of its own client, so it must delay no other call either.
+    void record_unordered_request();
+    // Whether another call has a request, no request has left its StreamOrder, and no call has had a receipt.
     bool is_in_flight() const;
     // Requires is_in_flight. The time at which a call from `submission_time` follows that request by as much
     // as it has followed that request's call. So time in a queue does not count for a resubmission timer.
@@ -61,8 +64,9 @@ class OpenTransfers {
     void set_content(Content content);
     // Requires content. Returns find_receipt, if the ledger would answer `member`'s content with it.
     const Receipt* find_content_receipt(std::string_view member) const;
-    // Adds `call_id` to `events` once the transfer has a receipt, which may be now. Returns false instead if
-    // no call is left that could get one, or if an earlier subscriber has had another member or reference.
+    // Adds `call_id` to `events` once the transfer has a receipt, which may be now, or once no call is left
+    // that gets one soon. Returns false instead if none is left now, or if an earlier subscriber has had
+    // another member or reference.
     bool try_subscribe(const ReferenceKey& key, std::shared_ptr<ReceiptEvents> events, uint64_t call_id);
     // Requires a subscription. The key of all subscribers, with the transfer's created_at.
     const ReferenceKey& get_reference_key() const { return *entry_->reference_key; }
@@ -118,9 +122,10 @@ class OpenTransfers {
     uint64_t key = 0;
     Timestamp created_at = 0;
     const void* owner = nullptr;
-    std::atomic<uint32_t> handle_count = 0;      // It rises, or falls to 0, only under the shard's mutex.
-    std::atomic<uint32_t> subscriber_count = 0;  // Of those handles.
-    // The shard's mutex guards the next three.
+    // It changes only under the shard's mutex, except that it can fall to 1 or more after has_receipt is set.
+    std::atomic<uint32_t> handle_count = 0;
+    // The shard's mutex guards the next four.
+    uint32_t subscriber_count = 0;  // Of those handles, until has_receipt is set.
     std::unique_ptr<const Content> content;
     std::unique_ptr<const ReferenceKey> reference_key;
     std::vector<std::pair<std::shared_ptr<ReceiptEvents>, uint64_t>> subscribers;
@@ -130,12 +135,16 @@ class OpenTransfers {
     std::atomic<TimePoint> send_time;
     std::atomic<uint32_t> request_count = 0;
     std::atomic<bool> has_receipt = false;
+    std::atomic<bool> is_unordered = false;  // It is set only under the shard's mutex.
     std::atomic<ReceiptMatch> receipt_match = ReceiptMatch::unknown;  // With `content`.
     std::atomic<ReceiptMatch> key_match = ReceiptMatch::unknown;      // With `reference_key`.
     // These three are constant once has_receipt is set.
     bool is_receipt_new = false;
     EntryId receipt_id;
     std::optional<Receipt> receipt;
+
+    // Requires the shard's mutex.
+    void notify_subscribers();
   };
   struct alignas(64) Shard {
     std::mutex mutex;

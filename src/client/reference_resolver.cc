@@ -70,6 +70,9 @@ ReferenceResolver::ReferenceResolver(Connections& connections, Reader& reader, S
       merger_(connections, /*has_created_at=*/true,
               [this](const TransferRequest& transfer, Callback<TransferAnswer> callback, TimePoint deadline,
                      CallRelations relations) {
+                if (submitter_.try_submit_copy(transfer, create_condition(transfer, /*has_created_at=*/true),
+                                               callback, deadline, relations))
+                  return;
                 send_transfer(transfer, {std::move(callback), deadline, std::move(relations)});
               }),
       reference_merger_(connections, /*has_created_at=*/false,
@@ -99,11 +102,7 @@ void ReferenceResolver::start_transfer(const TransferRequest& transfer, Callback
   std::optional<TransferRequest> normalized;
   if (!is_normalized_reference(transfer.reference))
     normalized.emplace(transfer).reference = normalize_reference(transfer.reference);
-  const TransferRequest& request = normalized ? *normalized : transfer;
-  if (!link &&
-      submitter_.try_submit_copy(request, create_condition(request, /*has_created_at=*/true), callback))
-    return;
-  merger_.submit_transfer(request, std::move(callback), std::move(link));
+  merger_.submit_transfer(normalized ? *normalized : transfer, std::move(callback), std::move(link));
 }
 
 void ReferenceResolver::submit_by_reference(TransferRequest transfer, Callback<TransferAnswer> callback,

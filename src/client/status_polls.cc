@@ -103,16 +103,16 @@ void StatusPolls::answer_polls(const std::vector<uint64_t>& poll_ids) {
     if (stored_poll == nullptr) continue;
     Poll poll = std::exchange(*stored_poll, {});
     --poll_count_;
-    const Receipt& receipt = *poll.transfer.find_receipt();
+    const Receipt* receipt = poll.transfer.find_receipt();
     // Before format version 4, a UUID can have had several uses, of which a replay need not be the latest.
-    if (!poll.transfer.is_receipt_of_key() || !(poll.has_created_at || poll.transfer.is_receipt_new()) ||
-        !validity.is_receipt_valid(receipt)) {
+    if (receipt == nullptr || !poll.transfer.is_receipt_of_key() ||
+        !(poll.has_created_at || poll.transfer.is_receipt_new()) || !validity.is_receipt_valid(*receipt)) {
       start_read(std::move(poll), /*is_limited=*/false);
       continue;
     }
     poll.callback(TransferAnswer{.status = TransferStatus::committed,
                                  .id = poll.transfer.get_receipt_id(),
-                                 .receipt = poll.include_receipt ? std::optional(receipt) : std::nullopt,
+                                 .receipt = poll.include_receipt ? std::optional(*receipt) : std::nullopt,
                                  .commit_index = commit_index});
   }
 }

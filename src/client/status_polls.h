@@ -10,7 +10,8 @@ namespace lemark {
 // Joins the status queries about a transfer that the context is submitting to that submission, whose receipt
 // answers them. Members poll most when answers are slow, and a replica could only answer `unknown` or
 // `pending`. A query that has waited for min_wait_duration is sent after all, but only a few at a time,
-// and at a limited rate for the whole context.
+// and at a limited rate for the whole context. No limit applies once the submission has ended without a final
+// receipt, or waits for its created_at or for an archive.
 class StatusPolls {
  public:
   static constexpr Duration min_wait_duration = std::chrono::milliseconds(250);
@@ -37,7 +38,7 @@ class StatusPolls {
   void check_polls() noexcept;
   // Returns null if the poll is answered or sent.
   Poll* find_poll(uint64_t poll_id);
-  // Their transfers have receipts.
+  // Sends those of `poll_ids` that their transfer's receipt, if any, does not answer.
   void answer_polls(const std::vector<uint64_t>& poll_ids);
   void fail_overdue_polls(TimePoint now);
   void start_reads();

@@ -91,9 +91,9 @@ void Submitter::fail_transfers(const Error& error) {
   while (!batches_.empty()) fail_batch(batches_.begin(), error);
   while (!queue_.is_empty()) {
     if (error.get_code() == ErrorCode::permission_denied) {  // Each transfer then needs a lookup.
-      encode_copies(queue_.take_copies(/*is_due_only=*/true, [](const TransferCopy&) { return true; }));
+      encode_copies(queue_.take_copies([](const TransferCopy&) { return true; }));
     } else {
-      fail_copies(TimePoint::max(), [&] { return error; });
+      abandon_copies(TimePoint::max(), [&] { return error; });
     }
     if (auto batch = queue_.take_batch(true)) fail_batch(add_batch(std::move(*batch)), error);
   }
@@ -169,11 +169,7 @@ void Submitter::fail_overdue_batches(TimePoint now) {
     abandon_batch(position, create_error(position->second.failure_message), now);
   }
   abandoned_requests_.remove_expired_requests(now);
-  fail_copies(now, [&] { return create_error({}); });
-  while (auto batch = queue_.take_overdue_batch(now)) {
-    deliver_shared_receipts(*batch);
-    if (!batch->calls.empty()) abandon_queued_batch(std::move(*batch), create_error({}), now);
-  }
+  abandon_queued_calls(now, [&] { return create_error({}); });
 }
 
 void Submitter::drop_late_batches(TimePoint now) {
@@ -193,12 +189,18 @@ void Submitter::drop_late_batches(TimePoint now) {
     if (!is_in_flight(position) && !position->second.is_postdated && next != batches_.end())
       abandon_batch(position, create_batch_timeout_error(position->second.failure_message), max_deadline);
   }
-  if (fail_copies(now + margin, [] { return error; })) window_.record_drop(options_.timeout, now);
-  while (auto batch = queue_.take_overdue_batch(now + margin)) {
+  if (abandon_queued_calls(now + margin, [] { return error; })) window_.record_drop(options_.timeout, now);
+}
+
+bool Submitter::abandon_queued_calls(TimePoint time, const std::function<Error()>& create_error) {
+  for (bool has_abandoned_call = false;;) {
+    has_abandoned_call |= abandon_copies(time, create_error);
+    auto batch = queue_.take_overdue_batch(time);
+    if (!batch) return has_abandoned_call;
     deliver_shared_receipts(*batch);
     if (batch->calls.empty()) continue;
-    window_.record_drop(options_.timeout, now);
-    abandon_queued_batch(std::move(*batch), error, now + margin);
+    has_abandoned_call = true;
+    abandon_queued_batch(std::move(*batch), create_error(), time);
   }
 }
 
@@ -237,9 +239,10 @@ void Submitter::set_retry_time(BatchMap::iterator position, TimePoint retry_time
 }
 
 void Submitter::index_unordered_batch(BatchMap::iterator position) {
-  const auto& [batch_id, batch] = *position;
-  if (batch.builder && !order_.contains_batch(batch_id))
-    unordered_retry_times_.emplace(batch.retry_time, batch_id);
+  auto& [batch_id, batch] = *position;
+  if (order_.contains_batch(batch_id)) return;
+  for (TransferCall& call : batch.calls) call.transfer.record_unordered_request();
+  if (batch.builder) unordered_retry_times_.emplace(batch.retry_time, batch_id);
 }
 
 bool Submitter::has_expired(const Batch& batch) const {

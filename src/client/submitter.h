@@ -47,10 +47,10 @@ class Submitter {
 
   // Requires that no transfer has been submitted.
   void set_callback_wrapper(CallbackWrapper wrapper) { wrap_callback_ = std::move(wrapper); }
-  // Thread-safe. If another client of the context has the same transfer open, this takes `callback`, queues
-  // a TransferCopy and returns true.
+  // Thread-safe. If another client of the context has the same transfer open, and `relations` has no link,
+  // this moves from `callback` and `relations`, queues a TransferCopy and returns true.
   bool try_submit_copy(const TransferRequest& transfer, const TransferCondition& condition,
-                       Callback<TransferAnswer>& callback);
+                       Callback<TransferAnswer>& callback, TimePoint deadline, CallRelations& relations);
   // Thread-safe. The answer can have a skip_reason other than out_of_order.
   void submit_transfer(const Transfer& transfer, const TransferCondition& condition,
                        Callback<TransferAnswer> callback, TimePoint deadline, CallRelations relations = {});
@@ -104,9 +104,12 @@ class Submitter {
   // Fails the waiting batches that would reach the origin too late for an answer.
   void drop_late_batches(TimePoint now);
   bool is_in_flight(BatchMap::const_iterator position) const;
-  // These two fail the calls, except those with a repetition whose deadline is after `time`.
+  // These three fail the calls, except those with a repetition whose deadline is after `time`.
   void abandon_batch(BatchMap::iterator position, const Error& error, TimePoint time);
   void abandon_queued_batch(TransferBatch batch, const Error& error, TimePoint time);
+  // Takes, in the order of the calls, the queued batches and copies whose deadline is at or before `time`.
+  // Returns whether any had no receipt.
+  bool abandon_queued_calls(TimePoint time, const std::function<Error()>& create_error);
   // Such a batch creates no entry, and its answer can wait for an archive, so later batches may pass it.
   bool has_expired(const Batch& batch) const;
   // Starts the probe for the first batch that can be too old, and has delayed its successors.
@@ -125,14 +128,16 @@ class Submitter {
   void deliver_answered_copies();
   // Turns `copies` into ordinary transfers of the queue, except those that have receipts.
   void encode_copies(std::vector<TransferCopy> copies);
-  // Ends the copies whose deadline is at or before `time`. Returns whether any had no receipt.
-  bool fail_copies(TimePoint time, const std::function<Error()>& create_error);
+  // Ends the first copies whose deadline is at or before `time`. One with a repetition that has a later
+  // deadline is encoded at its position instead. Returns whether any had no receipt.
+  bool abandon_copies(TimePoint time, const std::function<Error()>& create_error);
   // Answers the transfers whose receipts other clients have had, and removes them from `batch`.
   void deliver_shared_receipts(TransferBatch& batch);
   TimePoint get_next_partial_time() const;
   void send_ordered_batches(TimePoint now);
   void send_unordered_batches(TimePoint now);
   // Must follow each change after which a batch can have `builder` and no position in the StreamOrder.
+  // No copy or poll waits for such a batch.
   void index_unordered_batch(BatchMap::iterator position);
   void set_retry_time(BatchMap::iterator position, TimePoint retry_time);
   void set_deadline(BatchMap::iterator position, TimePoint deadline);

@@ -28,9 +28,10 @@ uint64_t Submitter::compute_transfer_key(std::string_view reference) const {
 }
 
 bool Submitter::try_submit_copy(const TransferRequest& transfer, const TransferCondition& condition,
-                                Callback<TransferAnswer>& callback) {
+                                Callback<TransferAnswer>& callback, TimePoint deadline,
+                                CallRelations& relations) {
   OpenTransfers& transfers = connections_.get_context().get_open_transfers();
-  if (!options_.shares_requests || !transfers.is_enabled() || !callback) return false;
+  if (!options_.shares_requests || !transfers.is_enabled() || !callback || relations.link) return false;
   OpenTransfers::Handle handle =
       transfers.find_transfer(compute_transfer_key(transfer.reference), transfer.created_at);
   if (!handle || handle.get_owner() == this) return false;
@@ -39,7 +40,7 @@ bool Submitter::try_submit_copy(const TransferRequest& transfer, const TransferC
     handle.set_content({transfer, condition});
   }
   if (handle.find_content()->request != transfer) return false;
-  TransferCopy copy{std::move(callback), std::move(handle), connections_.compute_deadline()};
+  TransferCopy copy{std::move(callback), std::move(relations.extend_request), std::move(handle), deadline};
   const Result<bool> needs_wakeup = queue_.push_copy(copy);
   if (const auto* error = std::get_if<Error>(&needs_wakeup)) {
     copy.callback(*error);
@@ -62,7 +63,7 @@ std::optional<TransferBatch> Submitter::take_queued_batch(TimePoint now) {
     return is_waiting;
   };
   for (; !is_slice_over_; check_time_slice()) {
-    if (auto copies = queue_.take_copies(/*is_due_only=*/true, std::ref(should_take_copy)); !copies.empty()) {
+    if (auto copies = queue_.take_copies(std::ref(should_take_copy)); !copies.empty()) {
       copy_delay_.finish_wait(now);
       encode_copies(std::move(copies));
       continue;
@@ -92,7 +93,7 @@ void Submitter::deliver_answered_copies() {
     return copy.transfer.find_content_receipt(connections_.get_name()) != nullptr;
   };
   for (; !is_slice_over_; check_time_slice()) {
-    std::vector<TransferCopy> copies = queue_.take_copies(/*is_due_only=*/true, is_answered);
+    std::vector<TransferCopy> copies = queue_.take_copies(is_answered);
     if (copies.empty()) return;
     encode_copies(std::move(copies));
   }
@@ -107,17 +108,19 @@ void Submitter::encode_copies(std::vector<TransferCopy> copies) {
   queue_.insert_copies(std::move(copies));
 }
 
-bool Submitter::fail_copies(TimePoint time, const std::function<Error()>& create_error) {
+bool Submitter::abandon_copies(TimePoint time, const std::function<Error()>& create_error) {
   const auto is_overdue = [time](const TransferCopy& copy) { return copy.deadline <= time; };
   std::optional<Error> error;
   while (true) {
-    std::vector<TransferCopy> copies = queue_.take_copies(/*is_due_only=*/false, is_overdue);
+    std::vector<TransferCopy> copies = queue_.take_copies(is_overdue);
     if (copies.empty()) return error.has_value();
     deliver_shared_receipts(copies);
     for (TransferCopy& copy : copies) {
       if (!error) error = create_error();
-      deliver_copy_result(copy, *error);
+      if (!copy.extend_request || !copy.extend_request(*error, time)) deliver_copy_result(copy, *error);
     }
+    std::erase_if(copies, std::mem_fn(&TransferCopy::is_answered));
+    encode_copies(std::move(copies));
   }
 }
 
@@ -129,7 +132,7 @@ void Submitter::deliver_shared_receipts(std::vector<TransferCopy>& copies) {
     deliver_copy_result(copy, create_shared_answer(copy.transfer));
   }
   // A client without a request of its own has no reason to suspect its origin.
-  if (std::erase_if(copies, [](const TransferCopy& copy) { return !copy.callback; }) > 0 && batches_.empty())
+  if (std::erase_if(copies, std::mem_fn(&TransferCopy::is_answered)) > 0 && batches_.empty())
     stream_.record_receipt();
 }
 

@@ -115,11 +115,10 @@ bool TransferQueue::is_first_copy_due() const {
 }
 
 std::vector<TransferCopy> TransferQueue::take_copies(
-    bool is_due_only, const std::function<bool(const TransferCopy&)>& should_take) {
+    const std::function<bool(const TransferCopy&)>& should_take) {
   std::vector<TransferCopy> copies;
   const std::lock_guard lock(mutex_);
-  for (; copies.size() < max_taken_copy_count && (is_due_only ? is_first_copy_due() : !copies_.empty()) &&
-         should_take(copies_.front());
+  for (; copies.size() < max_taken_copy_count && is_first_copy_due() && should_take(copies_.front());
        copies_.pop_front()) {
     if (copies_.size() > OpenTransfers::prefetch_distance)
       copies_[OpenTransfers::prefetch_distance].transfer.prefetch_entry();
@@ -138,7 +137,10 @@ void TransferQueue::insert_copies(std::vector<TransferCopy> copies) {
     for (; next_copy != copies.end() && next_copy->number < end_number; ++next_copy) {
       const auto& [request, condition] = *next_copy->transfer.find_content();
       append_transfer(merged_batches, request.get_view(), condition,
-                      {std::move(next_copy->callback), {}, std::move(next_copy->transfer), next_copy->number},
+                      {std::move(next_copy->callback),
+                       {.extend_request = std::move(next_copy->extend_request)},
+                       std::move(next_copy->transfer),
+                       next_copy->number},
                       next_copy->deadline);
     }
   };
@@ -175,7 +177,7 @@ std::optional<TransferBatch> TransferQueue::take_batch(
 
 std::optional<TransferBatch> TransferQueue::take_overdue_batch(TimePoint time) {
   const std::lock_guard lock(mutex_);
-  if (batches_.empty() || batches_.front().deadline > time) return std::nullopt;
+  if (batches_.empty() || is_first_copy_due() || batches_.front().deadline > time) return std::nullopt;
   return pop_batch();
 }
 

@@ -14,10 +14,12 @@ size_t estimate_transfer_bytes(const Transfer& transfer);
 
 // What ties a request to other calls.
 struct CallRelations {
+  using ExtendFunction = std::function<std::optional<TimePoint>(const Error&, TimePoint)>;
+
   ChainLink link;
   // If set, it is called before the request fails with an error. If a repeated call has a deadline after the
   // given time, it fails only the other calls, and returns the deadline until which the request continues.
-  std::function<std::optional<TimePoint>(const Error&, TimePoint)> extend_request;
+  ExtendFunction extend_request;
 };
 
 // One call's transfer, until its answer.
@@ -40,9 +42,12 @@ struct TransferCall {
 // only if it must be sent.
 struct TransferCopy {
   Callback<TransferAnswer> callback;
+  CallRelations::ExtendFunction extend_request;
   OpenTransfers::Handle transfer;  // It has content.
   TimePoint deadline;
   uint64_t number = 0;  // As in TransferCall.
+
+  bool is_answered() const { return !callback; }
 };
 
 // A batch that is not signed yet.
@@ -69,17 +74,16 @@ class TransferQueue {
                              TimePoint deadline);
   // The same for a copy.
   Result<bool> push_copy(TransferCopy& copy);
-  // Removes a limited number of the first copies, while `should_take` returns true. With `is_due_only`, it
-  // leaves those that follow the first batch.
-  std::vector<TransferCopy> take_copies(bool is_due_only,
-                                        const std::function<bool(const TransferCopy&)>& should_take);
-  // Encodes copies that take_copies has just returned with `is_due_only`, each at the position of its call.
+  // Removes a limited number of the first copies, while `should_take` returns true. It leaves
+  // those that follow the first batch.
+  std::vector<TransferCopy> take_copies(const std::function<bool(const TransferCopy&)>& should_take);
+  // Encodes copies that take_copies has just returned, each at the position of its call.
   void insert_copies(std::vector<TransferCopy> copies);
   // Removes the first batch, if no copy precedes its end, and if it is large enough to be sent without
   // pacing or `accept_partial`, unless `should_wait` returns true for it.
   std::optional<TransferBatch> take_batch(bool accept_partial,
                                           const std::function<bool(const TransferBatch&)>& should_wait = {});
-  // Removes the first batch, if its deadline is at or before `time`.
+  // Removes the first batch, if no copy precedes its end, and its deadline is at or before `time`.
   std::optional<TransferBatch> take_overdue_batch(TimePoint time);
   // A transfer counts against max_queue_bytes from push_transfer until this call.
   void release_bytes(size_t byte_count);

@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <thread>
+
 #include "client/abandoned_requests.h"
 #include "client/copy_delay.h"
 #include "client/status_polls.h"
@@ -129,6 +131,80 @@ TEST_F(SharedRequestTest, CopyTimesOutAndDestructorAnswersCopies) {
   second_client_.reset();
   EXPECT_EQ(std::get<Error>(closed_copy.get()).get_code(), ErrorCode::unavailable);
   EXPECT_EQ(std::get<Error>(start_transfer(*client, transfer_).get()).get_code(), ErrorCode::unavailable);
+}
+
+TEST_F(SharedRequestTest, RepeatedCopyKeepsItsPositionAfterItsFirstCallHasTimedOut) {
+  constexpr Duration timeout = 6s;
+  auto owner = cluster_.create_client({.timeout = 1h});
+  const auto client = cluster_.create_client({.timeout = timeout});
+  const std::array transfers{transfer_, make_transfer("b"), make_transfer("c"), make_transfer("d")};
+  start_transfer(*owner, transfers[0]);
+  start_transfer(*owner, transfers[2]);
+  std::vector<std::future<Result<TransferAnswer>>> first_calls;
+  std::vector<std::future<Result<TransferAnswer>>> second_calls;
+  for (const TransferRequest& transfer : transfers) first_calls.push_back(start_transfer(*client, transfer));
+  owner.reset();
+  std::this_thread::sleep_for(timeout * 2 / 3);
+  for (const TransferRequest& transfer : transfers) second_calls.push_back(start_transfer(*client, transfer));
+  for (auto& call : first_calls) EXPECT_EQ(std::get<Error>(call.get()).get_code(), ErrorCode::unavailable);
+  resume_ledger();
+  LogIndex previous_index = 0;
+  for (auto& call : second_calls) {
+    const LogIndex index = get_answer(call).id.value().index;
+    EXPECT_LT(std::exchange(previous_index, index), index);
+  }
+}
+
+// A wait of longer than the interval of the original's retries would never end.
+TEST_F(SharedRequestTest, CopyOfAPostdatedTransferDelaysNoSuccessor) {
+  resume_ledger();
+  TransferRequest transfer = transfer_;
+  transfer.created_at += Duration(1h).count();
+  const auto owner = cluster_.create_client({.timeout = 1h});
+  auto original = start_transfer(*owner, transfer);
+  cluster_.wait_for_batches(0, 3);
+  auto copy = start_transfer(*second_client_, transfer);
+  EXPECT_EQ(second_client_->submit_transfer(make_transfer("b")).status, TransferStatus::committed);
+  EXPECT_EQ(copy.wait_for(0s), std::future_status::timeout);
+}
+
+// Over their timeout, the rate limit would admit only a part of these polls.
+TEST_F(SharedRequestTest, PollsAreSentWithoutARateLimitAfterTheSubmissionHasEnded) {
+  const auto client = cluster_.create_client({.timeout = 20s});
+  auto original = start_transfer(*first_client_, transfer_);
+  std::vector<std::future<Result<TransferAnswer>>> polls(8000);
+  for (auto& poll : polls) poll = start_poll(*client, transfer_);
+  first_client_.reset();
+  resume_ledger();
+  for (auto& poll : polls) ASSERT_EQ(get_answer(poll).status, TransferStatus::unknown);
+}
+
+TEST(OpenTransfersTest, PollIsNotifiedWhenTheLastSubmissionEndsWithoutAReceipt) {
+  OpenTransfers table;
+  const auto events = std::make_shared<OpenTransfers::ReceiptEvents>();
+  OpenTransfers::Handle submission = table.add_transfer(1);
+  OpenTransfers::Handle copy = table.find_transfer(1, std::nullopt);
+  OpenTransfers::Handle poll = table.find_transfer(1, std::nullopt);
+  ASSERT_TRUE(poll.try_subscribe({"bank01", "a"}, events, 7));
+  submission.record_request();
+  submission = {};
+  EXPECT_THAT(events->call_ids, testing::IsEmpty());
+  copy = {};
+  EXPECT_THAT(events->call_ids, testing::ElementsAre(7));
+}
+
+TEST(OpenTransfersTest, NoCallWaitsForAnUnorderedRequest) {
+  OpenTransfers table;
+  const auto events = std::make_shared<OpenTransfers::ReceiptEvents>();
+  const ReferenceKey key{"bank01", "a"};
+  OpenTransfers::Handle submission = table.add_transfer(1);
+  OpenTransfers::Handle poll = table.find_transfer(1, std::nullopt);
+  ASSERT_TRUE(poll.try_subscribe(key, events, 7));
+  submission.record_request();
+  submission.record_unordered_request();
+  EXPECT_THAT(events->call_ids, testing::ElementsAre(7));
+  EXPECT_FALSE(table.find_transfer(1, std::nullopt).is_in_flight());
+  EXPECT_FALSE(table.find_transfer(1, std::nullopt).try_subscribe(key, events, 8));
 }
 
 TEST(OpenTransfersTest, TimeInTheQueueDoesNotCountForTheResendTime) {
