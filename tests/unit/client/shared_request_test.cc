@@ -162,7 +162,7 @@ TEST_F(SharedRequestTest, CopyOfAPostdatedTransferDelaysNoSuccessor) {
   transfer.created_at += Duration(1h).count();
   const auto owner = cluster_.create_client({.timeout = 1h});
   auto original = start_transfer(*owner, transfer);
-  cluster_.wait_for_batches(0, 3);
+  cluster_.wait_for_batches(0, 4);
   auto copy = start_transfer(*second_client_, transfer);
   EXPECT_EQ(second_client_->submit_transfer(make_transfer("b")).status, TransferStatus::committed);
   EXPECT_EQ(copy.wait_for(0s), std::future_status::timeout);
