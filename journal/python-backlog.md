@@ -29,6 +29,11 @@ In the queue it keeps its own position and deadline, and needs no new rule for f
 
 **The queue holds 8,192 transfers.** That costs a caller an earlier block in an outage. A callback that submits would then have deadlocked the workers, so the library's own threads never wait for space.
 
+**That limit first broke the order of a loop.** A tester (a model) found it. In an outage, the limit blocked a loop of 15,000 calls until its funding timed out. The next call started another sequence, and its debit got AM04.
+The limit now ends once the oldest unanswered transfer has used half its timeout, so the loop finishes and fails as a whole. Raising the error instead would end loops that release 1.3.0 never blocked.
+A call that is still blocked when its sequence fails, as by the 16 MiB, does raise it. A loop that is running and not blocked at that moment continues with a new sequence, since its calls equal a retry.
+The cost is that an outage of over half the timeout drains from the long queue again. The tests are in `test_python_backlog.py`.
+
 **Callers yield before the queue's lock.** Sixteen busy threads got 17,000 transfers/s instead of 13,600, and 200 got 13,100 instead of 10,100. Those figures include the cheaper call.
 A lock class that polls was tried first, but a `KeyboardInterrupt` inside its `__enter__` would leave it locked.
 

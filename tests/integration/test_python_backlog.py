@@ -86,15 +86,36 @@ def test_repetition_that_may_get_another_entry_is_sent(queue, condition, outcome
     assert queue.take_batch()[0] is repetition and not queue._latest_submissions
 
 
-def test_queue_limits_the_count_of_small_transfers_except_for_callbacks(queue):
-    first = add_submission(queue, b"a")
-    queue.add_submissions([replace(first) for _ in range(8191)])
-    with pytest.raises(UnavailableError):
-        add_submission(queue, b"b")
+def test_count_limit_lasts_for_half_the_oldest_timeout_except_for_callbacks(queue, monkeypatch):
+    clock = Mock(return_value=1000)
+    monkeypatch.setattr(submission_queue, "time", Mock(monotonic=clock))
+    wait_for_change = Mock(side_effect=lambda seconds: clock.configure_mock(return_value=clock() + seconds))
+    queue._timeout, queue._changed = 30, Mock(wait=wait_for_change)
+    add_submission(queue, b"funding")
+    queue.take_batch()
+    clock.return_value += 4
+    for _ in range(8192):
+        add_submission(queue, b"a")
     thread = ResultThread(target=add_submission, args=(queue, b"c"))
     thread.start()
     thread.join()
-    assert queue._submissions[-1].fields == b"c"
+    assert queue._submissions[-1].fields == b"c" and not wait_for_change.called
+    for _ in range(100):
+        add_submission(queue, b"b")
+    wait_for_change.assert_called_once_with(11)
+
+
+def test_call_that_is_blocked_when_its_funding_fails_raises_the_error(shared_cluster, monkeypatch):
+    """A loop's next call would start another TransferSequence, and its debit would be signed."""
+    monkeypatch.setattr(submitter.Submitter, "_run_worker", Mock())
+    monkeypatch.setattr(submission_queue, "_MAX_QUEUE_BYTES", 1)
+    client, error = shared_cluster.connect_client("bank01", 1000), UnavailableError("timeout of the funding")
+    queue, (funding, payment) = client._submitter._queue, create_transfers(uuid4().hex, 2)
+    queue._changed = Mock(wait=lambda _: queue._pop_unanswered_submissions()[0].fail_sequence(error))
+    future = client.submit_transfer_async(funding)
+    with pytest.raises(UnavailableError, match="timeout of the funding"):
+        client.submit_transfer_async(payment)
+    assert future.exception() is error
 
 
 def test_callbacks_can_submit_to_a_full_queue(shared_cluster, monkeypatch):

@@ -183,7 +183,8 @@ class Client:
         """Requires created_at. The future's callbacks must not block.
 
         Blocks only while the queue is full, for up to the timeout. If a transfer fails that may not have
-        executed, so do this thread's unanswered ones, which it may fund.
+        executed, so do this thread's unanswered ones, which it may fund. A call that is blocked at that time
+        raises the error, so that a loop does not continue with the next transfer.
         """
         if (created_at := transfer.created_at) is None:
             raise InvalidArgumentError("submit_transfer_async requires created_at")
@@ -195,7 +196,8 @@ class Client:
             sequence = sequences[submitter] = TransferSequence()
         future = AnswerFuture()
         submission = self._create_submission(AnswerFuture.set_outcome, sequence, created_at, future, transfer)
-        submitter.add_submissions([submission])
+        if submitter.add_submissions([submission]) and sequence.failure:
+            raise sequence.failure
         return future
 
     def submit_transfers(self, transfers: Iterable[Transfer]) -> list[Answer]:

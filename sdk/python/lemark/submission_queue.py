@@ -18,6 +18,9 @@ _MAX_QUEUE_BYTES = 16 << 20
 # Twice the batches in flight. A longer queue sends no faster, but the garbage collector traverses it, and its
 # delay fires the callers' own timers (journal/python-backlog.md).
 _MAX_QUEUE_COUNT = 8192
+# That limit ends once an unanswered transfer has used this share of its timeout. A loop of calls can then
+# queue the rest of its TransferSequence before that fails.
+_COUNT_LIMIT_TIMEOUT_SHARE = 0.5
 _BATCH_OVERHEAD_BYTES = 256
 _DEADLINE_CHECK_SECONDS = 0.25
 
@@ -44,11 +47,14 @@ class SubmissionQueue:
     def has_full_batch(self) -> bool:
         return len(self._submissions) >= MAX_BATCH_TRANSFER_COUNT
 
-    def add_submissions(self, submissions: list[Submission]) -> None:
-        """Waits while the queue is full. That counts toward the timeout, from the list's latest answer."""
+    def add_submissions(self, submissions: list[Submission]) -> bool:
+        """Waits while the queue is full, and returns whether it has waited.
+
+        That counts toward the timeout, from the list's latest answer.
+        """
         if not submissions:
-            return
-        start_time, sequence = time.monotonic(), submissions[0].sequence
+            return False
+        start_time, sequence, has_waited = time.monotonic(), submissions[0].sequence, False
         # A blocked thread would get the lock without the GIL, and block the thread that has the GIL at its
         # next call. That lock convoy costs a thread switch per call, for as long as the callers are busy.
         while self._is_locked():
@@ -59,9 +65,13 @@ class SubmissionQueue:
                 has_space = self._byte_count < _MAX_QUEUE_BYTES and len(self._submissions) < _MAX_QUEUE_COUNT
                 if has_space or isinstance(threading.current_thread(), ResultThread):
                     break
-                if (remaining_seconds := deadline - time.monotonic()) <= 0:
+                now, limit_end_time = time.monotonic(), self._get_limit_end_time()
+                if now >= limit_end_time:
+                    break
+                if now >= deadline:
                     raise self._create_timeout_error()
-                self._changed.wait(remaining_seconds)
+                self._changed.wait(min(deadline, limit_end_time) - now)
+                has_waited = True
             if self._is_closed.is_set():
                 raise UnavailableError("the client is closed")
             if not self._submissions:
@@ -75,6 +85,15 @@ class SubmissionQueue:
                 self._byte_count += len(submission.record)
                 if submission.deadline < self._min_deadline:
                     self._min_deadline = submission.deadline
+        return has_waited
+
+    def _get_limit_end_time(self) -> float:
+        """Returns the time from which the full queue accepts submissions, even if no batch is taken."""
+        if self._byte_count >= _MAX_QUEUE_BYTES:
+            return math.inf
+        batches = (*self._taken_batches.values(), self._submissions)
+        min_deadline = min(batch[0].deadline for batch in batches if batch)
+        return min_deadline - (1 - _COUNT_LIMIT_TIMEOUT_SHARE) * self._timeout
 
     def wake_workers(self) -> None:
         with self._lock:
