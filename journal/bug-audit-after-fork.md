@@ -44,3 +44,13 @@ Each frontier and certificate gives the root of one tree size. A segment's frame
 The recovery link has only the resume checkpoint, which no disk of either side holds. So the audit needs a directory or an archive of the recovered ledger.
 
 **Test.** `test_recovered_ledger_passes_audits_and_the_next_recovery`. Without the fix it gets 0 of 320 and 314 of 640 transfers.
+
+## A second recovery resumed on the discarded side
+
+**Found by** a tester (a model). After a recovery from a fork, `prepare --allow-damage` got only an archive that lacked one segment of the selected side. It resumed on the discarded side, and listed only the gap.
+
+**Cause.** The recovered ledger identifies its side only back to a gap, and the comparison of archived segments did not run for an epoch that a later one had followed.
+
+**Fix.** It also runs if the replay ends before the next recovery's checkpoint. `prepare` then stops, and needs a data directory of the selected side, or a copy without the other side's segments.
+
+**Test.** The end of `test_recovered_ledger_passes_audits_and_the_next_recovery`.

@@ -121,7 +121,9 @@ void check_unreplayed_segments(const AuditContext& context, const EpochTree& tre
 // segment that `epoch` has certified contradicts `selected`, unless a data directory has selected the side.
 void check_archived_segments(const AuditContext& context, const EpochTree& tree,
                              const AuditedLedger& selected, const Epoch& epoch) {
-  if (std::ranges::any_of(selected.branch.get_divergent_segments(),
+  // The segments of a later epoch select a side only back to the last gap.
+  const bool follows_log = is_data_directory(selected.directory) || selected.branch.get_epoch() == &epoch;
+  if (follows_log && std::ranges::any_of(selected.branch.get_divergent_segments(),
                           [&](const auto& entry) { return entry.second.epoch == &epoch; }))
     return;
   std::optional<std::pair<std::filesystem::path, EntryId>> conflict;
@@ -246,7 +248,9 @@ void check_certificates(const AuditContext& context, const SourceSurvey& survey,
                                  describe_file(tip), format_transaction_id(id)));
     }
   }
-  if (&last_epoch == &selected_epoch)
+  // A replay that ends before that checkpoint can be on the side of a fork that the recovery has discarded.
+  if (&last_epoch == &selected_epoch ||
+      selected.last_index < last_epoch.recoveries.at(selected_epoch.recoveries.size()).resume_id.index)
     check_archived_segments(context, survey.get_tree(), selected, selected_epoch);
 }
 

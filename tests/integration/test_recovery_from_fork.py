@@ -19,10 +19,15 @@ FORK_ERRORS = "the ledger has forked|lacks the certified checkpoint"
 
 @pytest.mark.parametrize("is_discarded_side_longer", [False, True])
 def test_recovered_ledger_passes_audits_and_the_next_recovery(
-    start_cluster, archives, is_discarded_side_longer
+    start_cluster, archives, tmp_path, is_discarded_side_longer
 ):
     cluster = start_cluster(format_directories_option(archives), settings=SMALL_HISTORY)
-    payments = create_fork(cluster, *((16, 8) if is_discarded_side_longer else (8, 16)))
+    first_side_names = set()
+    payments = create_fork(
+        cluster,
+        *((16, 8) if is_discarded_side_longer else (8, 16)),
+        lambda: first_side_names.update(path.name for path in archives[0].glob("*/0*-0*")),
+    )
     report = run_audit(cluster, *list_disks(cluster, "r1", "r2"), "--archive", archives[0])
     assert re.search("r1 and [^ ]*r2 have committed different entries", str(report["problems"]))
 
@@ -62,6 +67,15 @@ def test_recovered_ledger_passes_audits_and_the_next_recovery(
         assert len(lost) == discarded_count and all(item["reference"].startswith("r1-") for item in lost)
     result = prepare_recovery(cluster, [*list_disks(cluster, "r4"), *archives], ["r7", "r8", "r9"])
     assert result.returncode == 0 and "fork" not in result.stdout, result.stderr
+
+    # Below a gap in the selected side, the recovered ledger's segments no longer identify that side.
+    archive = copy_directory(archives[0], tmp_path / "archive-with-gap")
+    gap_index = 130 + max(receipt.index for transfer, receipt in payments if "common" in transfer.reference)
+    for path in list(archive.glob("0*/0*-0*")):
+        if path.name not in first_side_names and int(path.name[:20]) <= gap_index <= int(path.name[21:41]):
+            path.unlink()
+    result = prepare_recovery(cluster, [archive], ["r10"], "--allow-damage", "--allow-site-majority")
+    assert result.returncode != 0 and re.search(FORK_ERRORS, result.stderr), result.stdout + result.stderr
 
 
 def test_prepare_stops_at_a_fork_that_only_archives_show(start_cluster, archives):
