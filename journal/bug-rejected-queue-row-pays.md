@@ -22,4 +22,6 @@ Such a program gets `reference_used` and no AM05, and [sends its own hold](../do
 
 **Cost.** One more commit before such a refusal.
 
+**A regression**, which a tester (a model) found: the hold had the transfer's `created_at`, so a postdated one timed out, and in Python failed the other lookups of its list. It is now dated no later than the current time, and its error ends only its own transfer.
+
 **Test.** `test_rejected_queue_transfers.py`.

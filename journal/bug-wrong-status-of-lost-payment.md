@@ -28,7 +28,10 @@ A status by reference alone returned an older payment's receipt if the reference
 
 **Fix.** A lost range also hides a settled transfer if its reference is reusable, and the first frame after the last lost range is dated at least the ledger's shortest duplicate window after it.
 
-**Cost.** On a ledger with a lost range, such payments need `created_at` or a transaction ID for their status and receipt. Their retries are unaffected, since those name their time. UUIDs, and ISO 20022 and queued payments from format version 5 on, are unaffected too.
+**Cost.** On a ledger with a lost range, such payments need `created_at` or a transaction ID for their status and receipt. UUIDs, queued payments, and ISO 20022 payments from format version 5 on are unaffected.
+
+**A regression**, which a tester (a model) found. We assumed that a retry names its time, but the libraries look up a checked transfer's original by reference alone. So a rerun in queue mode reported a settled row as rejected.
+After that error, both libraries now read the use at the transfer's `created_at`. Python's status with a `created_at` had a similar lookup, and falls back to the first use. A client of release 1.3.0 gets the error if it repeats an immediate payment in queue mode.
 
 **Not covered.** A reset of ledger time inside the lost range can date that frame before a reuse that a fast clock permitted. No test shows it.
 

@@ -5,6 +5,7 @@
 #include "client/balance_merger.h"
 #include "client/configuration_refresher.h"
 #include "client/feeds.h"
+#include "client/original_lookup.h"
 #include "client/payment_commands.h"
 #include "client/reference_resolver.h"
 #include "client/status_polls.h"
@@ -255,10 +256,10 @@ TransferAnswer Client::get_payment_status(const Receipt& opening) {
       [&](auto callback) { get_payment_status_async(opening, std::move(callback)); });
 }
 
-void Client::find_original_async(std::string reference, Callback<TransferAnswer> callback) {
+void Client::find_original_async(std::string reference, Callback<TransferAnswer> callback,
+                                 std::optional<Timestamp> created_at) {
   if (!admit_request(callback)) return;
-  reader_->read_status({.key = ReferenceKey{get_name(), std::move(reference)}, .include_receipt = true},
-                       {.wait_while_pending = true}, std::move(callback));
+  read_original(*reader_, {get_name(), std::move(reference), created_at}, TimePoint::max(), std::move(callback));
 }
 
 void Client::find_first_use_async(std::string reference, Callback<TransferAnswer> callback) {

@@ -103,7 +103,9 @@ class Client {
   ConsistencyAnswer get_consistency_proof(const ConsistencyQuery& query, ReplicaId replica = no_replica);
 
   // Reads this member's latest use of `reference` with its receipt, and waits while it is pending.
-  void find_original_async(std::string reference, Callback<TransferAnswer> callback);
+  // If that use may be in a lost range, an intact use at `created_at` is the answer instead of the error.
+  void find_original_async(std::string reference, Callback<TransferAnswer> callback,
+                           std::optional<Timestamp> created_at = std::nullopt);
   // The same for the first entry of a permanent reference. That can be the opening event of a payment that
   // has ended.
   void find_first_use_async(std::string reference, Callback<TransferAnswer> callback);

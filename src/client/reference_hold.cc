@@ -16,7 +16,8 @@ TransferRequest create_hold_request(std::string_view member, const TransferReque
   const std::string list = normalize_reference(transfer.reference) + "\n";
   return {.operation = Operation::open_account,
           .reference = format_list_reference(list),
-          .created_at = transfer.created_at,
+          // A postdated hold would not execute before its created_at.
+          .created_at = std::min(transfer.created_at, get_current_timestamp()),
           .debtor_account = std::string(member),
           .currency = transfer.currency,
           .payload = list,

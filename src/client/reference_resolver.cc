@@ -1,6 +1,7 @@
 #include "client/reference_resolver.h"
 
 #include "api/reference.h"
+#include "client/original_lookup.h"
 #include "client/reference_decision.h"
 #include "client/reference_hold.h"
 #include "common/text.h"
@@ -153,9 +154,9 @@ Callback<TransferAnswer> ReferenceResolver::create_resolving_callback(const Tran
 void ReferenceResolver::find_original(const TransferAnswer& skipped, Call call) {
   call.callback = continue_call(skipped, std::move(call.callback));
   const auto transfer = skipped.skipped_transfer;
-  reader_.read_status(
-      {.key = ReferenceKey{connections_.get_name(), transfer->reference}, .include_receipt = true},
-      {.wait_while_pending = true, .deadline = call.deadline},
+  ReferenceKey key{connections_.get_name(), transfer->reference};
+  if (call.has_created_at) key.created_at = transfer->created_at;
+  read_original(reader_, std::move(key), call.deadline,
       [this, transfer, call](const Result<TransferAnswer>& result) {
         if (const auto* error = std::get_if<Error>(&result)) return call.callback(*error);
         const auto& original = std::get<TransferAnswer>(result);

@@ -69,10 +69,10 @@ bool may_have_lost_reuse(const History& history, const ReceiptRange& use, uint64
     return false;
   const FormatVersion version = history.read_frames(use.first_index).front()->version;
   if (is_uuid(normalize_reference(transfer.fields.reference))) return version < format_version_4;
-  if (version < format_version_5) return true;
+  if (version < format_version_4) return true;
   const StoredTransfer stored = history.read_transfer(use.first_index);
   const TransferCondition& condition = stored.batch->items[stored.offset].condition;
-  return !condition.identity && !condition.options;
+  return !condition.options && (!condition.identity || version < format_version_5);
 }
 
 template <typename Element>

@@ -41,7 +41,9 @@ void answer_lost_row(Client& client, const std::shared_ptr<const PaymentInstruct
       return is_lost_entries_error(*error) ? callback(create_lost_row_answer(*error))
                                            : callback(mark_outcome_unknown(*error));
     }
-    matches_time ? answer_lost_row(client, row, loss, callback, /*matches_time=*/false) : callback(loss);
+    // A row with an intact entry is not lost, even if a later use of its reference can be.
+    if (!matches_time || std::get<TransferAnswer>(result).receipt) return callback(loss);
+    answer_lost_row(client, row, loss, callback, /*matches_time=*/false);
   };
   ReferenceKey key{client.get_name(), row->transfer.reference};
   if (matches_time) key.created_at = row->transfer.created_at;
@@ -73,7 +75,7 @@ void answer_refused_row(Client& client, const std::shared_ptr<const PaymentInstr
   if (is_permanent) return client.find_first_use_async(row->transfer.reference, std::move(handle_status));
   // A row in queue mode needs a reference that no entry of any age has.
   if ((row->transfer.condition.options && !is_denied) || is_reused_reference_error(error))
-    return client.find_original_async(row->transfer.reference, std::move(handle_status));
+    return client.find_original_async(row->transfer.reference, std::move(handle_status), row->transfer.created_at);
   const ReferenceKey key{client.get_name(), row->transfer.reference, row->transfer.created_at};
   client.get_status_async({.key = key, .include_receipt = true}, std::move(handle_status));
 }

@@ -44,7 +44,7 @@ void find_replay_async(Client& client, TransferRequest transfer, bool has_create
                        Callback<Replay> callback) {
   if (!has_created_at) transfer.created_at = get_current_timestamp();
   const auto request = std::make_shared<const TransferRequest>(std::move(transfer));
-  client.find_original_async(request->reference, [=, &client](const Result<TransferAnswer>& latest_use) {
+  auto handle_latest_use = [=, &client](const Result<TransferAnswer>& latest_use) {
     const auto* answer = std::get_if<TransferAnswer>(&latest_use);
     Result<Replay> replay = select_replay(client, *request, has_created_at, latest_use);
     if (answer == nullptr || !answer->receipt || !has_created_at || std::get<Replay>(replay))
@@ -53,7 +53,9 @@ void find_replay_async(Client& client, TransferRequest transfer, bool has_create
     client.get_status_async({.key = key, .include_receipt = true}, [=, &client](Result<TransferAnswer> use) {
       callback(select_replay(client, *request, has_created_at, std::move(use)));
     });
-  });
+  };
+  client.find_original_async(request->reference, std::move(handle_latest_use),
+                             has_created_at ? std::optional(request->created_at) : std::nullopt);
 }
 
 Replay find_replay(Client& client, const TransferRequest& transfer, bool has_created_at) {

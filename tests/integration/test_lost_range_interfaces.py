@@ -4,6 +4,7 @@ import csv
 import json
 import time
 import uuid
+from dataclasses import replace
 
 import pytest
 
@@ -261,7 +262,7 @@ def test_lost_reuse_is_not_answered_with_the_older_receipt(start_cluster, archiv
         return cluster
 
     cluster = start_archived_ledger(start_with_two_uses, archives)
-    (older, older_index), (_, lost_index) = uses
+    (older, older_index), (lost, lost_index) = uses
     recover_without_entry(cluster, archives, lost_index)
     wait_for_window_to_pass(cluster)
     client, gateway = cluster.connect_client("bank03"), Gateway(cluster, "bank03", tmp_path / "token")
@@ -271,3 +272,19 @@ def test_lost_reuse_is_not_answered_with_the_older_receipt(start_cluster, archiv
     assert result.returncode == 1 and LOSS_TEXT in result.stderr, result
     assert client.get_status("rent", older.created_at).receipt.index == older_index
     assert client.submit_transfer(older).receipt.index == older_index
+    assert client.get_status("rent", get_current_time()).receipt is None
+
+    # Queue mode makes these retries checked transfers, whose original is looked up by reference alone.
+    assert client.submit_transfer(replace(older, mode="queue")).receipt.index == older_index
+    pytest.raises(LostEntriesError, client.submit_transfer, replace(lost, mode="queue"))
+    body = {"reference": "rent", "created_at": older.created_at.isoformat(), "mode": "queue"}
+    body |= {"debtor_account": "bank03", "creditor_account": "bank04", "amount": "0.01", "currency": "EUR"}
+    _, response = gateway.send_request("POST", "/v1/transfers", body)
+    assert response["transaction_id"].endswith(f".{older_index}")
+    for number, (transfer, expected_status) in enumerate([(older, "settled"), (lost, "rejected")]):
+        path, output_directory = tmp_path / f"rerun{number}.csv", tmp_path / f"rerun{number}"
+        path.write_text(f"{CSV_HEADER}rent,{transfer.created_at.isoformat()},bank03,bank04,0.01,EUR\n")
+        options = ("--member", "bank03", "--mode", "queue", "--output-directory", output_directory)
+        cluster.run_command("submit", path, *options, check=False)
+        (row,) = csv.DictReader((output_directory / "status.csv").read_text().splitlines())
+        assert row["status"] == expected_status, row

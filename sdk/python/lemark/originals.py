@@ -15,7 +15,7 @@ from .encoding import DIGEST_SIZE
 from .errors import InvalidArgumentError, LostEntriesError, ReusedReferenceError, UnavailableError
 from .identity import UNCHECKED_CONDITION
 from .leaf import BODY_OFFSET, OUTCOME_OFFSET
-from .reader import MAX_QUERY_COUNT, read_reference, read_references
+from .reader import MAX_QUERY_COUNT, ReferenceKey, read_reference, read_references
 from .receipt import Receipt
 from .reference_hold import hold_references, needs_hold
 from .submission import ResultThread, Submission, TransferSequence
@@ -98,7 +98,7 @@ class OriginalResolver:
     """Has a thread for each sequence, so that no other transfer waits for its lookups in an archive."""
 
     def __init__(
-        self, connections: Connections, member: str, resubmit: Callable[[list[Submission]], None]
+        self, connections: Connections, member: str, resubmit: Callable[[list[Submission]], object]
     ) -> None:
         self._connections = connections
         self._member = member
@@ -154,22 +154,21 @@ class OriginalResolver:
     def _resolve_group(self, group: list[Submission], remaining_seconds: float) -> None:
         """The time for other transfers' lookups does not count, or a long list could never be repeated."""
         deadline = time.monotonic() + remaining_seconds
-        answers = self._read_originals([item.reference for item in group], remaining_seconds)
+        answers = self._read_originals(group, remaining_seconds)
         refused = [
             item
-            for item in group
-            if isinstance(status := answers[item.reference], Answer)
-            and status.receipt
-            and needs_hold(item, status.receipt)
+            for item, status in zip(group, answers)
+            if isinstance(status, Answer) and status.receipt and needs_hold(item, status.receipt)
         ]
         if refused:
             hold_references(self._member, refused, self._resubmit, time.monotonic() + remaining_seconds)
         if len(group) > 1:
             deadline = time.monotonic() + remaining_seconds
-        for submission in group:
+        for submission, answer in zip(group, answers):
+            if submission.is_answered:  # Its hold has failed.
+                continue
             submission.deadline = deadline
             # Without one, the skip was false, or a disaster recovery has discarded the original since.
-            answer = answers[submission.reference]
             if isinstance(answer, LostEntriesError):
                 submission.set_result(answer)
                 continue
@@ -182,12 +181,28 @@ class OriginalResolver:
                 submission.set_result(error)
         self._resubmit([submission for submission in group if not submission.is_answered])
 
-    def _read_originals(self, references: list[str], timeout: float) -> dict[str, Answer | LostEntriesError]:
-        def read_answers(references: list[str]) -> dict[str, Answer | LostEntriesError]:
-            keys = [(reference, None) for reference in references]
-            return dict(zip(references, read_references(self._connections, self._member, keys, timeout)))
+    def _read_originals(self, group: list[Submission], timeout: float) -> list[Answer | LostEntriesError]:
+        """Returns the latest use of each reference. If that may be lost, returns the use at created_at."""
+        latest_uses = self._read_uses([(item.reference, None) for item in group], timeout)
+        answers = [latest_uses[item.reference, None] for item in group]
+        dated_keys = {
+            index: (item.reference, item.created_at)
+            for index, item in enumerate(group)
+            if item.has_created_at and isinstance(answers[index], LostEntriesError)
+        }
+        dated_uses = self._read_uses(list(dated_keys.values()), timeout) if dated_keys else {}
+        for index, key in dated_keys.items():
+            if isinstance(use := dated_uses[key], Answer) and use.receipt:
+                answers[index] = use
+        return answers
 
-        answers = read_answers(references)
+    def _read_uses(
+        self, keys: list[ReferenceKey], timeout: float
+    ) -> dict[ReferenceKey, Answer | LostEntriesError]:
+        def read_answers(keys: list[ReferenceKey]) -> dict[ReferenceKey, Answer | LostEntriesError]:
+            return dict(zip(keys, read_references(self._connections, self._member, keys, timeout)))
+
+        answers = read_answers(keys)
         schedule = RetrySchedule(time.monotonic() + timeout, self._connections.is_closed)
         schedule.last_failure = "an earlier transfer with the same reference is still pending"
         attempts = iter(schedule)

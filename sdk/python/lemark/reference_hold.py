@@ -6,10 +6,10 @@ its original has left the duplicate window.
 
 import time
 from collections.abc import Callable
+from datetime import datetime, timezone
 from hashlib import sha256
-from queue import Empty, SimpleQueue
 
-from .answers import Answer
+from .answer_future import AnswerFuture
 from .errors import UnavailableError
 from .identity import CHECKED_CONDITION, has_queue_options
 from .receipt import Receipt
@@ -29,14 +29,15 @@ def needs_hold(submission: Submission, original: Receipt) -> bool:
 
 
 def hold_references(
-    member: str, submissions: list[Submission], submit: Callable[[list[Submission]], None], deadline: float
+    member: str, submissions: list[Submission], submit: Callable[[list[Submission]], object], deadline: float
 ) -> None:
-    """Returns once the reference of each of `submissions` is held, or raises the error of a hold."""
-    results: SimpleQueue[Answer | Exception] = SimpleQueue()
-    sequence = TransferSequence()
+    """Returns once each of `submissions` has a held reference, or has ended with the error of its hold."""
+    futures = [AnswerFuture() for _ in submissions]
+    sequence, now = TransferSequence(), datetime.now(timezone.utc)
 
-    def create_hold(submission: Submission) -> Submission:
-        payload, created_at = f"{submission.reference}\n".encode(), submission.created_at
+    def create_hold(submission: Submission, future: AnswerFuture) -> Submission:
+        # A postdated hold would not execute before its created_at.
+        payload, created_at = f"{submission.reference}\n".encode(), min(submission.created_at, now)
         reference = _LIST_PREFIX + sha256(payload).hexdigest()[:32]
         currency = decode_transfer(submission.record).currency
         transfer = Transfer(reference, member, "", 0, currency, created_at, payload, Operation.OPEN_ACCOUNT)
@@ -47,18 +48,18 @@ def hold_references(
             record=record,
             fields=fields,
             condition=CHECKED_CONDITION,
-            deliver_result=lambda _, result: results.put(result),
-            key=None,
+            deliver_result=AnswerFuture.set_outcome,
+            key=future,
             sequence=sequence,
             deadline=deadline,
             is_resolved_by_caller=True,
         )
 
-    submit(list(map(create_hold, submissions)))
-    for _ in submissions:
+    submit(list(map(create_hold, submissions, futures)))
+    for submission, future in zip(submissions, futures):
         try:
-            result = results.get(timeout=max(deadline - time.monotonic(), 0))
-        except Empty:
-            raise UnavailableError("the hold of a refused transfer's reference timed out") from None
-        if isinstance(result, Exception):
-            raise result
+            future.result(max(deadline - time.monotonic(), 0))
+        except TimeoutError:
+            submission.set_result(UnavailableError("the hold of a refused transfer's reference timed out"))
+        except Exception as error:
+            submission.set_result(error)

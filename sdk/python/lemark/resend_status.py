@@ -9,7 +9,7 @@ from datetime import datetime, timedelta, timezone
 from .answers import Answer, Status
 from .connections import Connections
 from .encoding import ByteReader
-from .errors import InvalidArgumentError
+from .errors import InvalidArgumentError, LostEntriesError
 from .iso20022_keys import read_transaction_keys
 from .leaf import Outcome
 from .originals import read_payment_status
@@ -114,6 +114,11 @@ def _require_no_alias(entry: SignedTransfer) -> None:
         )
 
 
+def _read_first_use(connections: Connections, member: str, reference: str, deadline: float) -> Receipt | None:
+    key = GetStatusRequest.Reference(member=member, reference=reference)
+    return read_status(connections, GetStatusRequest(reference=key, first_use=True), deadline).receipt
+
+
 def resolve_resend_status(
     connections: Connections,
     member: str,
@@ -125,15 +130,17 @@ def resolve_resend_status(
     """`answer` is the replicas' status for these arguments."""
     receipt = answer.receipt
     if receipt is None and created_at is not None and answer.pending_id is None:
-        receipt = read_reference(connections, member, reference, None, deadline).receipt
+        try:
+            receipt = read_reference(connections, member, reference, None, deadline).receipt
+        except LostEntriesError:  # A possible later use hides an intact one.
+            receipt = _read_first_use(connections, member, reference, deadline)
     if receipt is None or not _may_be_resend(receipt):
         return answer
     entry = _read_entry(connections, receipt.index, deadline)
     _require_no_alias(entry)
     if not entry.condition or not entry.condition.duplicate_of:
         return answer
-    key = GetStatusRequest.Reference(member=member, reference=receipt.transfer.reference)
-    result = read_status(connections, GetStatusRequest(reference=key, first_use=True), deadline).receipt
+    result = _read_first_use(connections, member, receipt.transfer.reference, deadline)
     if result is None:
         return answer
     first_use = entry if result.index == receipt.index else _read_entry(connections, result.index, deadline)

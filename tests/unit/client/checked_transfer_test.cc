@@ -1,3 +1,4 @@
+#include "client/reference_hold.h"
 #include "testing/error_matchers.h"
 #include "unit/client/mock_cluster.h"
 
@@ -84,6 +85,12 @@ TEST_F(CheckedTransferTest, SubmissionAndLookupShareOneTimeout) {
   EXPECT_ERROR(cluster_.create_client({.timeout = 4s})->submit_by_reference(make_transfer("a")), unavailable,
                "timed out");
   EXPECT_LT(std::chrono::steady_clock::now() - start_time, 5800ms);
+}
+
+TEST(ReferenceHoldTest, HoldOfAPostdatedTransferIsNotPostdated) {
+  const Timestamp hold_time = create_hold_request("bank01", {.created_at = UINT64_MAX}).created_at;
+  EXPECT_LE(hold_time, get_current_timestamp());
+  EXPECT_EQ(create_hold_request("bank01", {.created_at = 7}).created_at, 7);
 }
 
 TEST_F(CheckedTransferTest, OneReplicaCannotFalsifyASearch) {
