@@ -259,7 +259,8 @@ TransferAnswer Client::get_payment_status(const Receipt& opening) {
 void Client::find_original_async(std::string reference, Callback<TransferAnswer> callback,
                                  std::optional<Timestamp> created_at) {
   if (!admit_request(callback)) return;
-  read_original(*reader_, {get_name(), std::move(reference), created_at}, TimePoint::max(), std::move(callback));
+  read_original(*reader_, {get_name(), std::move(reference), created_at}, TimePoint::max(),
+                std::move(callback));
 }
 
 void Client::find_first_use_async(std::string reference, Callback<TransferAnswer> callback) {

@@ -156,8 +156,8 @@ void ReferenceResolver::find_original(const TransferAnswer& skipped, Call call) 
   const auto transfer = skipped.skipped_transfer;
   ReferenceKey key{connections_.get_name(), transfer->reference};
   if (call.has_created_at) key.created_at = transfer->created_at;
-  read_original(reader_, std::move(key), call.deadline,
-      [this, transfer, call](const Result<TransferAnswer>& result) {
+  read_original(
+      reader_, std::move(key), call.deadline, [this, transfer, call](const Result<TransferAnswer>& result) {
         if (const auto* error = std::get_if<Error>(&result)) return call.callback(*error);
         const auto& original = std::get<TransferAnswer>(result);
         // Without a receipt, the skip was false, or a disaster recovery has discarded the original since.

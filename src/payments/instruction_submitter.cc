@@ -75,7 +75,8 @@ void answer_refused_row(Client& client, const std::shared_ptr<const PaymentInstr
   if (is_permanent) return client.find_first_use_async(row->transfer.reference, std::move(handle_status));
   // A row in queue mode needs a reference that no entry of any age has.
   if ((row->transfer.condition.options && !is_denied) || is_reused_reference_error(error))
-    return client.find_original_async(row->transfer.reference, std::move(handle_status), row->transfer.created_at);
+    return client.find_original_async(row->transfer.reference, std::move(handle_status),
+                                      row->transfer.created_at);
   const ReferenceKey key{client.get_name(), row->transfer.reference, row->transfer.created_at};
   client.get_status_async({.key = key, .include_receipt = true}, std::move(handle_status));
 }

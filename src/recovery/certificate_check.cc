@@ -124,7 +124,7 @@ void check_archived_segments(const AuditContext& context, const EpochTree& tree,
   // The segments of a later epoch select a side only back to the last gap.
   const bool follows_log = is_data_directory(selected.directory) || selected.branch.get_epoch() == &epoch;
   if (follows_log && std::ranges::any_of(selected.branch.get_divergent_segments(),
-                          [&](const auto& entry) { return entry.second.epoch == &epoch; }))
+                                         [&](const auto& entry) { return entry.second.epoch == &epoch; }))
     return;
   std::optional<std::pair<std::filesystem::path, EntryId>> conflict;
   LogIndex first_unreplayed_index = UINT64_MAX;
