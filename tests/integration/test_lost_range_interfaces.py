@@ -5,10 +5,11 @@ import json
 import time
 import uuid
 from dataclasses import replace
+from unittest.mock import Mock
 
 import pytest
 
-from lemark import LostEntriesError, Transfer
+from lemark import Answer, LostEntriesError, Status, Transfer, resend_status
 from support.gateway import Gateway
 from support.history import get_history_metric, submit_history
 from support.lost_segment import NAMES, delete_segments, reconcile_member, start_archived_ledger
@@ -272,7 +273,6 @@ def test_lost_reuse_is_not_answered_with_the_older_receipt(start_cluster, archiv
     assert result.returncode == 1 and LOSS_TEXT in result.stderr, result
     assert client.get_status("rent", older.created_at).receipt.index == older_index
     assert client.submit_transfer(older).receipt.index == older_index
-    assert client.get_status("rent", get_current_time()).receipt is None
 
     # Queue mode makes these retries checked transfers, whose original is looked up by reference alone.
     assert client.submit_transfer(replace(older, mode="queue")).receipt.index == older_index
@@ -288,3 +288,13 @@ def test_lost_reuse_is_not_answered_with_the_older_receipt(start_cluster, archiv
         cluster.run_command("submit", path, *options, check=False)
         (row,) = csv.DictReader((output_directory / "status.csv").read_text().splitlines())
         assert row["status"] == expected_status, row
+
+
+def test_python_status_with_created_at_needs_no_latest_use(monkeypatch):
+    """The search for a resend finds an intact first use, which is none."""
+    monkeypatch.setattr(resend_status, "read_reference", Mock(side_effect=LostEntriesError(LOSS_TEXT)))
+    monkeypatch.setattr(resend_status, "read_status", Mock())
+    monkeypatch.setattr(resend_status, "_may_be_resend", Mock(return_value=False))
+    answer = Answer(Status.UNKNOWN)
+    result = resend_status.resolve_resend_status(Mock(), "bank03", "rent", get_current_time(), answer, 0)
+    assert result is answer
