@@ -239,6 +239,7 @@ Each entry records one bug of release 1.1.0 or later: who found it, how it showe
 | [stale-batch-after-duplicate](bug-stale-batch-after-duplicate.md) | A duplicate let a dropped batch execute after its successors |
 | [stale-batch-during-upgrade](bug-stale-batch-during-upgrade.md) | An upgraded leader dropped a batch that its origin found current |
 | [stream-order-after-upgrade](bug-stream-order-after-upgrade.md) | After an upgrade from 1.0.0, a follower reordered a stream |
+| [successor-unsigned-tail](bug-successor-unsigned-tail.md) | A successor's batches overtook those in its unsigned tail |
 | [uncharged-input](bug-uncharged-input.md) | Input that no limit counted |
 | [used-uuid-pays-again](bug-used-uuid-pays-again.md) | A used UUID paid again when its client overestimated the ledger's retention |
 | [batch-leaves-stream-by-local-clock](bug-batch-leaves-stream-by-local-clock.md) | An outdated duplicate window took batches out of the signed stream |

@@ -113,10 +113,11 @@ bool LeaderStream::expects_leader() const {
   return leader_monitor_.get_leader() != no_replica || runtime_.get_time() < leader_deadline_;
 }
 
-// Only a log that has reached the leader's term shows which batches the leader already has.
+// Only a log that has reached the leader's term shows which batches the leader already has. That also
+// holds for a candidate's own batches, since it discards its unsigned tail when it wins.
 ReplicaId LeaderStream::select_leader() const {
-  if (proposer_.accepts_batches()) return runtime_.get_self();
-  return consensus_.get_last_id().term == consensus_.get_term() ? leader_monitor_.get_leader() : no_replica;
+  if (consensus_.get_last_id().term != consensus_.get_term()) return no_replica;
+  return consensus_.is_leader() ? runtime_.get_self() : leader_monitor_.get_leader();
 }
 
 void LeaderStream::restart_stream(uint64_t first_group_number) {
@@ -217,6 +218,9 @@ void LeaderStream::send_batch(const OpenBatches::SharedOpenBatch& shared_open) {
 }
 
 void LeaderStream::send_waiting_batches() {
+  LEMARK_CHECK(consensus_.get_last_id().term == stream_.second,
+               "the log ends in term {}, but the stream is for term {}", consensus_.get_last_id().term,
+               stream_.second);
   while (has_stream_capacity()) {
     if (next_send_offset_ == window_.size()) {
       auto open = dequeue_batch();

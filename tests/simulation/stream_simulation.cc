@@ -64,17 +64,12 @@ class StreamWorkload {
     if (stream.open_calls.empty()) return;
     context_.increment_counter("stream.abandoned");
     context_.log_line("stream {} is abandoned", stream.open_calls.begin()->first->stream_index);
-    context_.schedule_event(
-        abandonment_delay, [this, origin = stream.origin, open_calls = stream.open_calls] {
-          // A candidate that takes over from its leader already queues its own clients' batches.
-          const SimulatedHost& host = cluster_.get_host(origin);
-          const bool is_candidate = host.is_running() && host.get_status().role == "candidate";
-          for (const auto& [call, term] : open_calls) {
-            call->possible_leaders =
-                cluster_.get_leaders(term, Term(UINT64_MAX)) | (is_candidate ? to_replica_set(origin) : 0);
-            call->abandonment_time = context_.get_wall_time();
-          }
-        });
+    context_.schedule_event(abandonment_delay, [this, open_calls = stream.open_calls] {
+      for (const auto& [call, term] : open_calls) {
+        call->possible_leaders = cluster_.get_leaders(term, Term(UINT64_MAX));
+        call->abandonment_time = context_.get_wall_time();
+      }
+    });
   }
 
   void submit_batch(size_t stream_index, const SharedBatch& batch) {

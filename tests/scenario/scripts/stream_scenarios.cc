@@ -102,6 +102,26 @@ LEMARK_SCENARIO(origin_with_fast_clock_reports_first_execution, 3) {
   LEMARK_REQUIRE(is_unavailable(update) && update.receipts.size() == 1 && !update.receipts.front().is_replay);
 }
 
+// r1 takes over with the first batch in its unsigned tail, which it discards when it wins the election.
+LEMARK_SCENARIO(successor_keeps_order_of_batch_in_its_unsigned_tail, 3) {
+  script.get_options().replica.checkpoint_interval = 1s;
+  script.get_options().replica.frame_target_bytes = 1;
+  script.start_cluster(3);
+  script.commit_transfer();
+  const SharedRecord first = submit_to_follower(script, script.make_batch());
+  script.wait_until(
+      [&] { return script.get_status(1).last_index > script.get_status(1).last_checkpoint_index; });
+  const Term term = script.get_status(0).term;
+  script.get_network().isolate_group(make_set({0}));
+  const SharedRecord second = submit_to_follower(script, script.make_batch());
+  script.run_for(10ms);
+  for (const ReplicaId follower : {1, 2}) script.forge_message(0, follower, Handover{term, 1});
+  script.wait_for_step(1, Step::become_leader);
+  LEMARK_REQUIRE(script.get_status(1).term == term + 1 && script.get_counter("log_rolled_back") > 0);
+  LEMARK_REQUIRE(get_first_leaf(wait_for_stream_answer(script, first)).id <
+                 get_first_leaf(wait_for_stream_answer(script, second)).id);
+}
+
 // r0 drops the first group when it hands over. The second one arrives once r0 leads again. With seed 1 it
 // continues the stream, and with the others it starts the stream that r0 has requested after a gap.
 LEMARK_SCENARIO(delayed_group_does_not_overtake_under_reelected_leader, 3) {
