@@ -100,6 +100,7 @@ time. [docs/](../docs/architecture.md) describes the current product. Some entri
 | [origin-backlogs](origin-backlogs.md) | The origins' windows under overload: jitter, equal rates, many members, and the suspected causes that were small |
 | [client-backlogs](client-backlogs.md) | The C++ library's cost per receipt under a backlog: time slices, indexes, and cheap copies and polls |
 | [client-copies-and-order](client-copies-and-order.md) | Three cases in which a C++ copy or poll lost its position, or waited for a request that got no receipt |
+| [client-deadlines-of-retries](client-deadlines-of-retries.md) | Why a C++ retry took twice its timeout, and why a repetition got its own AM05 entry as a replay |
 | [intake-under-overload](intake-under-overload.md) | What copies, polls and refusals cost an origin, their separate limits, and why a stream still starts over |
 | [client-flow-control](client-flow-control.md) | The clients' window, gradual moves, open read attempts and the cost of the load generator |
 | [client-batching](client-batching.md) | When the client library sends a batch |

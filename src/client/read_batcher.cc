@@ -11,21 +11,25 @@ constexpr Duration tick_interval = std::chrono::milliseconds(10);
 constexpr uint64_t queries_per_replica = 512;
 constexpr Duration probe_interval = std::chrono::milliseconds(100);
 
-std::vector<ReadAttempt> take_attempts(std::deque<ReadAttempt>& queue, size_t max_count) {
-  const auto end = queue.begin() + static_cast<ptrdiff_t>(std::min(queue.size(), max_count));
-  std::vector attempts(std::move_iterator(queue.begin()), std::move_iterator(end));
-  queue.erase(queue.begin(), end);
+std::vector<ReadAttempt> take_attempts(std::multimap<TimePoint, ReadAttempt>& queue, size_t max_count) {
+  std::vector<ReadAttempt> attempts;
+  attempts.reserve(std::min(queue.size(), max_count));
+  while (!queue.empty() && attempts.size() < max_count)
+    attempts.push_back(std::move(queue.extract(queue.begin()).mapped()));
   return attempts;
 }
 
-void fail_attempts(std::deque<ReadAttempt>& queue, size_t count, ReplicaId replica, const Error& error) {
+void fail_attempts(std::multimap<TimePoint, ReadAttempt>& queue, size_t count, ReplicaId replica,
+                   const Error& error) {
   for (const ReadAttempt& attempt : take_attempts(queue, count)) attempt.handle_answer(replica, error);
 }
 
 }  // namespace
 
 void ReadBatcher::add_attempt(ReplicaId replica, ReplicaSet excluded_replicas, ReadAttempt attempt) {
-  queues_[{replica, excluded_replicas}].push_back(std::move(attempt));
+  Queue& queue = queues_[{replica, excluded_replicas}];
+  const TimePoint deadline = attempt.deadline;
+  queue.emplace_hint(queue.end(), deadline, std::move(attempt));
   if (std::exchange(is_send_scheduled_, true)) return;
   connections_.get_executor().schedule_task({}, [this] {
     is_send_scheduled_ = false;
@@ -139,9 +143,7 @@ void ReadBatcher::handle_tick() {
     if (is_silent) tracker.request_polls(silence);
   }
   for (auto& [route, queue] : queues_) {
-    const auto unexpired =
-        std::ranges::find_if(queue, [&](const ReadAttempt& attempt) { return attempt.deadline > now; });
-    fail_attempts(queue, unexpired - queue.begin(), no_replica,
+    fail_attempts(queue, std::distance(queue.begin(), queue.upper_bound(now)), no_replica,
                   Error(ErrorCode::overloaded, "the replicas have not answered the earlier reads"));
     send_queued_attempts(route, queue);
   }

@@ -17,7 +17,8 @@ class ReadBatcher {
 
  private:
   using Route = std::pair<ReplicaId, ReplicaSet>;  // The two arguments of add_attempt.
-  using Queue = std::deque<ReadAttempt>;
+  // By deadline, so that a retry does not expire behind later reads.
+  using Queue = std::multimap<TimePoint, ReadAttempt>;
 
   void send_all_attempts();
   void send_queued_attempts(Route route, Queue& queue);

@@ -1,6 +1,7 @@
 #include "client/reference_hold.h"
 
 #include "api/reference.h"
+#include "client/deadline_callback.h"
 #include "client/errors.h"
 #include "client/submitter.h"
 #include "common/text.h"
@@ -24,15 +25,18 @@ TransferRequest create_hold_request(std::string_view member, const TransferReque
           .condition = {.is_checked = true}};
 }
 
-Callback<TransferAnswer> answer_after_hold(Submitter& submitter, TransferRequest request, TimePoint deadline,
+Callback<TransferAnswer> answer_after_hold(Connections& connections, Submitter& submitter,
+                                           TransferRequest request, TimePoint deadline,
                                            Callback<TransferAnswer> callback) {
-  return [&submitter, request = std::move(request), deadline,
+  return [&connections, &submitter, request = std::move(request), deadline,
           callback = std::move(callback)](Result<TransferAnswer> result) {
     auto handle_hold = [result = std::move(result), callback](const Result<TransferAnswer>& hold) {
       const auto* error = std::get_if<Error>(&hold);
       error != nullptr ? callback(mark_outcome_unknown(*error)) : callback(result);
     };
-    submitter.submit_transfer(request.get_view(), request.condition, std::move(handle_hold), deadline);
+    submitter.submit_transfer(request.get_view(), request.condition,
+                              create_deadline_callback(connections, deadline, std::move(handle_hold)),
+                              deadline);
   };
 }
 

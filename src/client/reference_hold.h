@@ -8,6 +8,7 @@
 
 namespace lemark {
 
+class Connections;
 class Submitter;
 
 // Returns the reference of the entry that holds each line of `list`.
@@ -17,8 +18,9 @@ std::string format_list_reference(std::string_view list);
 TransferRequest create_hold_request(std::string_view member, const TransferRequest& transfer);
 
 // Returns a callback that passes its result to `callback` once `request` has an answer. If that fails,
-// `callback` gets an error with an unknown outcome. `submitter` must outlive the result.
-Callback<TransferAnswer> answer_after_hold(Submitter& submitter, TransferRequest request, TimePoint deadline,
+// `callback` gets an error with an unknown outcome. Both references must outlive the result.
+Callback<TransferAnswer> answer_after_hold(Connections& connections, Submitter& submitter,
+                                           TransferRequest request, TimePoint deadline,
                                            Callback<TransferAnswer> callback);
 
 }  // namespace lemark

@@ -1,6 +1,7 @@
 #include "client/reference_resolver.h"
 
 #include "api/reference.h"
+#include "client/deadline_callback.h"
 #include "client/original_lookup.h"
 #include "client/reference_decision.h"
 #include "client/reference_hold.h"
@@ -172,8 +173,9 @@ void ReferenceResolver::answer_with_original(TransferRequest transfer, const Tra
   const bool has_uuid = is_uuid(transfer.reference);
   if (transfer.condition.options && call.has_created_at && !has_uuid &&
       transfer.created_at > fields.created_at) {
-    call.callback = answer_after_hold(submitter_, create_hold_request(connections_.get_name(), transfer),
-                                      call.deadline, std::move(call.callback));
+    call.callback =
+        answer_after_hold(connections_, submitter_, create_hold_request(connections_.get_name(), transfer),
+                          call.deadline, std::move(call.callback));
   }
   const ReferenceDecision decision =
       decide_reference_use(transfer, call.has_created_at, fields, connections_.get_duplicate_window());
@@ -221,7 +223,9 @@ void ReferenceResolver::submit_duplicate(TransferRequest transfer, const Receipt
     if (answer == nullptr || answer->receipt) return callback(std::move(result));
     callback(create_other_content_error(original));
   };
-  submitter_.submit_transfer(transfer.get_view(), {}, std::move(handle_result), deadline);
+  submitter_.submit_transfer(transfer.get_view(), {},
+                             create_deadline_callback(connections_, deadline, std::move(handle_result)),
+                             deadline);
 }
 
 }  // namespace lemark

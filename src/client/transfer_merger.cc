@@ -2,6 +2,7 @@
 
 #include <absl/hash/hash.h>
 
+#include "client/deadline_callback.h"
 #include "client/original_transfer.h"
 #include "common/codec.h"
 
@@ -17,6 +18,10 @@ uint64_t compute_request_key(const TransferRequest& transfer) {
   return absl::HashOf(transfer.operation, transfer.reference, transfer.created_at, transfer.debtor_account,
                       transfer.creditor_account, transfer.amount_minor, transfer.currency, transfer.payload,
                       to_string_view(condition));
+}
+
+bool has_reference_and_content(const TransferFields& fields, const TransferRequest& transfer) {
+  return fields.reference == transfer.reference && has_same_content(transfer, fields);
 }
 
 }  // namespace
@@ -48,6 +53,7 @@ void TransferMerger::add_call(const TransferRequest& transfer, Callback<Transfer
     if (deadline < entry.deadline) schedule_timeout(key, deadline);
     return;
   }
+  if (precedes_request) callback = create_deadline_callback(connections_, deadline, std::move(callback));
   CallRelations relations;
   if (is_first) {
     entry.deadline = deadline;
@@ -91,6 +97,14 @@ void TransferMerger::deliver_result(uint64_t key, Result<TransferAnswer> result)
   auto& [callback, deadline, repetitions, is_failing] = node.mapped();
   for (const Repetition& repetition : repetitions) repetition_bytes_ -= repetition.byte_count;
   lock.unlock();
+  // The request has continued for the repetitions, so it has made the attempt of the first. Another request
+  // would get the same AM05 entry, as a replay.
+  if (!callback && !repetitions.empty() && is_rejected_as_duplicate(result) &&
+      has_reference_and_content(std::get<TransferAnswer>(result).receipt->get_transfer().fields,
+                                *repetitions.front().transfer)) {
+    callback = std::move(repetitions.front().callback);
+    repetitions.erase(repetitions.begin());
+  }
   if (repetitions.empty()) return callback ? callback(std::move(result)) : void();
   auto* answer = std::get_if<TransferAnswer>(&result);
   const bool is_executed = answer != nullptr && answer->receipt && !is_rejected_as_duplicate(result);
@@ -118,7 +132,7 @@ void TransferMerger::deliver_result(uint64_t key, Result<TransferAnswer> result)
 
 bool TransferMerger::is_receipt_of(const Receipt& receipt, const TransferRequest& transfer) const {
   const TransferFields fields = receipt.get_transfer().fields;
-  return fields.reference == transfer.reference && has_same_content(transfer, fields) &&
+  return has_reference_and_content(fields, transfer) &&
          (!has_created_at_ || fields.created_at == transfer.created_at);
 }
 

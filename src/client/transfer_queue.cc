@@ -14,8 +14,6 @@ constexpr size_t external_full_batch_bytes = max_batch_bytes * 3 / 4;
 static_assert(external_full_batch_bytes + 2 * max_payload_bytes <= max_batch_bytes);
 // Bounds the time for which one call of take_copies holds the lock.
 constexpr size_t max_taken_copy_count = 256;
-// A batch times out with its last transfer, so its first one times out up to this much later than it should.
-constexpr Duration max_deadline_extension = std::chrono::milliseconds(250);
 
 }  // namespace
 

@@ -9,6 +9,9 @@
 
 namespace lemark {
 
+// A batch times out with its last transfer, so its first one times out up to this much later than it should.
+constexpr Duration max_deadline_extension = std::chrono::milliseconds(250);
+
 // The size that a transfer counts for in a batch and in the client's limits. At least its encoded size.
 size_t estimate_transfer_bytes(const Transfer& transfer);
 
