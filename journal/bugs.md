@@ -180,6 +180,8 @@ Each entry records one bug of release 1.1.0 or later: who found it, how it showe
 | [refusal-names-the-wrong-original](bug-refusal-names-the-wrong-original.md) | A refusal named the wrong original |
 | [rejected-queue-row-pays](bug-rejected-queue-row-pays.md) | A row that the mode `queue` had rejected paid in a rerun without it |
 | [resends-pay-twice-in-130](bug-resends-pay-twice-in-130.md) | Five resends that paid twice in 1.3.0 |
+| [resend-keys-refuse-new-payments](bug-resend-keys-refuse-new-payments.md) | The keys of resends refused new payments |
+| [unreadable-identifiers](bug-unreadable-identifiers.md) | A plain copy paid twice if its `MsgId` or `TxId` had an entity |
 | [unpaid-row-keeps-receipt-file](bug-unpaid-row-keeps-receipt-file.md) | An unpaid row kept the settled receipt file of an earlier payment |
 | [wrong-answers-to-resends](bug-wrong-answers-to-resends.md) | Wrong answers to resends and concurrent attempts |
 

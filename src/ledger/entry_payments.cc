@@ -1,5 +1,6 @@
 #include "ledger/entry_payments.h"
 
+#include "ledger/identifier_keys.h"
 #include "ledger/message_marker.h"
 #include "ledger/plain_payment.h"
 
@@ -27,10 +28,12 @@ std::vector<EntryPayment> list_entry_payments(const FrameContent& frame,
         const Fingerprint fingerprint =
             compute_plain_fingerprint(fields.debtor_account, fields.amount_minor, fields.currency);
         payments.push_back({member, index, {.message_key = *message_key, .fingerprints = {fingerprint}}});
-        const ShortDigest key = frame.version >= format_version_5
-                                    ? scan_transaction_id_key(fields, to_string_view(item->payload))
-                                    : 0;
-        if (key != 0) payments.back().identity.fingerprints.push_back({FingerprintKind::transaction_id, key});
+        if (frame.version >= format_version_5) {
+          const ElementScanner scanner(to_string_view(item->payload));
+          if (const ShortDigest key =
+                  hash_transaction_id(fields, scanner.scan_payment_id("TxId").value_or("")))
+            payments.back().identity.fingerprints.push_back({FingerprintKind::transaction_id, key});
+        }
       }
       if (!is_marker(fields.operation, fields.reference)) continue;
       for (const MarkerRecord& record : decode_marker_records(item->payload)) {

@@ -1,6 +1,9 @@
 #include "ledger/resend_keys.h"
 
+#include <absl/strings/ascii.h>
+
 #include "common/codec.h"
+#include "ledger/identifier_keys.h"
 
 namespace lemark {
 namespace {
@@ -21,7 +24,7 @@ enum class KeyKind : uint8_t {
 
 // Stands for every MsgId, EndToEndId or InstrId.
 constexpr ShortDigest any_identifier = unknown_message_key;
-// Stands for an EndToEndId or InstrId that only a parser can read.
+// Stands for an identifier that ElementScanner cannot read.
 constexpr ShortDigest unreadable_identifier = any_identifier - 1;
 
 // A payment with `identifier` records a key for each of these.
@@ -67,7 +70,7 @@ ShortDigest find_fingerprint_value(const PaymentIdentity& identity, FingerprintK
 }
 
 RecentPaymentKeys compute_searched_keys(const KeyDerivation& derivation, const PaymentIdentity& identity,
-                                        ShortDigest transaction_id_key, std::string_view payload) {
+                                        ShortDigest transaction_id_key, const ElementScanner& scanner) {
   RecentPaymentKeys keys;
   for (const ShortDigest message_key : {identity.message_key, unknown_message_key}) {
     if (identity.message_key != 0)
@@ -77,7 +80,7 @@ RecentPaymentKeys compute_searched_keys(const KeyDerivation& derivation, const P
   keys.recorded_keys.push_back(derivation.compute_use_key(KeyKind::flagged_amount, 0));
   // A plain payment with the same TxId uses the key of that fingerprint. Any other original of a flagged
   // payment has its EndToEndId.
-  const std::optional<ShortDigest> end_to_end_id = scan_identifier_key(payload, "EndToEndId");
+  const std::optional<ShortDigest> end_to_end_id = scan_identifier_key(scanner, "EndToEndId");
   for (const ShortDigest end_to_end_key : list_matching_identifiers(end_to_end_id)) {
     keys.related_keys.push_back(
         derivation.compute_use_key(KeyKind::plain_without_transaction_id, end_to_end_key));
@@ -89,11 +92,13 @@ RecentPaymentKeys compute_searched_keys(const KeyDerivation& derivation, const P
   if (transaction_id_key != 0) {
     keys.recorded_keys.push_back(
         derivation.compute_use_key(KeyKind::flagged_transaction_id, transaction_id_key));
-    for (const ShortDigest end_to_end_key : list_recorded_identifiers(end_to_end_id)) {
-      for (const ShortDigest instruction_key :
-           list_recorded_identifiers(scan_identifier_key(payload, "InstrId")))
-        keys.recorded_keys.push_back(derivation.compute_use_key(
-            KeyKind::flagged_instruction, identity.message_key, end_to_end_key, instruction_key));
+    const std::optional<ShortDigest> instruction_id = scan_identifier_key(scanner, "InstrId");
+    for (const ShortDigest message_key : {identity.message_key, any_identifier}) {
+      for (const ShortDigest end_to_end_key : list_recorded_identifiers(end_to_end_id)) {
+        for (const ShortDigest instruction_key : list_recorded_identifiers(instruction_id))
+          keys.recorded_keys.push_back(derivation.compute_use_key(KeyKind::flagged_instruction, message_key,
+                                                                  end_to_end_key, instruction_key));
+      }
     }
   } else {
     kind = KeyKind::flagged_without_transaction_id;
@@ -105,16 +110,43 @@ RecentPaymentKeys compute_searched_keys(const KeyDerivation& derivation, const P
   return keys;
 }
 
-PlainIdentifiers scan_plain_identifiers(const BatchItem& item, ShortDigest message_key) {
-  const std::string_view payload = to_string_view(item.payload);
+// The MsgId and the TxId of a payload.
+struct IdentifierTexts {
+  std::optional<std::string> message_id;
+  std::optional<std::string> transaction_id;
+
+  explicit IdentifierTexts(const ElementScanner& scanner)
+      : message_id(scanner.scan_message_id()), transaction_id(scanner.scan_payment_id("TxId")) {}
+};
+
+bool is_ascii(const std::optional<std::string>& text) {
+  return text && std::ranges::all_of(*text, absl::ascii_isascii);
+}
+
+// In an encoding that ElementScanner does not decode, every non-ASCII identifier is unreadable. This key of
+// MsgId and TxId treats all of those as equal, so a payment shares it with its copy in any such encoding.
+uint64_t compute_ascii_key(const KeyDerivation& derivation, const IdentifierTexts& texts,
+                           ShortDigest message_key, ShortDigest transaction_id_key) {
+  return derivation.compute_use_key(
+      KeyKind::message_transaction, is_ascii(texts.message_id) ? message_key : unreadable_identifier,
+      is_ascii(texts.transaction_id) ? transaction_id_key : unreadable_identifier);
+}
+
+PlainIdentifiers scan_plain_identifiers(const TransferFields& fields, const ElementScanner& scanner,
+                                        const IdentifierTexts& texts, ShortDigest message_key) {
+  const std::string_view message_id = texts.message_id ? *texts.message_id : std::string_view();
+  if (message_key == unknown_message_key && !message_id.empty())
+    message_key = hash_message_id(fields.debtor_account, message_id);
   PlainIdentifiers identifiers{
       .message_key = message_key,
-      .transaction_id_key = scan_transaction_id_key(item.fields, payload),
-      .end_to_end_id = scan_identifier_key(payload, "EndToEndId"),
-      .instruction_id = scan_identifier_key(payload, "InstrId"),
-      .has_message_id = message_key != unknown_message_key && scan_identifier_key(payload, "MsgId") != 0};
-  // The encoding of the payload can hide the element.
-  if (message_key == unknown_message_key && identifiers.end_to_end_id == 0) identifiers.end_to_end_id.reset();
+      .transaction_id_key = texts.transaction_id ? hash_transaction_id(fields, *texts.transaction_id) : 0,
+      .end_to_end_id = scan_identifier_key(scanner, "EndToEndId"),
+      .instruction_id = scan_identifier_key(scanner, "InstrId"),
+      .has_message_id = message_key != unknown_message_key && is_identifier(message_id)};
+  // The encoding of the payload can hide the element. An unreadable TxId can equal that of any flagged
+  // payment, whatever its EndToEndId is.
+  if ((message_key == unknown_message_key && identifiers.end_to_end_id == 0) || !texts.transaction_id)
+    identifiers.end_to_end_id.reset();
   return identifiers;
 }
 
@@ -142,10 +174,13 @@ FlaggedResendKeys compute_flagged_resend_keys(const TransferFields& fields,
   keys.timed_keys.push_back(
       derivation.compute_use_key(KeyKind::flagged_transaction_id, identifiers.transaction_id_key));
   // A resend can have another TxId. Equal salaries of one message differ in their InstrIds or EndToEndIds.
-  if (!identifiers.has_message_id || end_to_end_key == 0) return keys;
-  for (const ShortDigest instruction_key : list_matching_identifiers(identifiers.instruction_id))
-    keys.related_keys.push_back(derivation.compute_use_key(KeyKind::flagged_instruction, message_key,
-                                                           end_to_end_key, instruction_key));
+  if ((!identifiers.has_message_id && message_key != unknown_message_key) || end_to_end_key == 0) return keys;
+  std::vector<uint64_t>& list = identifiers.has_message_id ? keys.related_keys : keys.timed_keys;
+  for (const ShortDigest end_to_end_id : list_matching_identifiers(identifiers.end_to_end_id)) {
+    for (const ShortDigest instruction_id : list_matching_identifiers(identifiers.instruction_id))
+      list.push_back(derivation.compute_use_key(KeyKind::flagged_instruction, message_key, end_to_end_id,
+                                                instruction_id));
+  }
   return keys;
 }
 
@@ -153,10 +188,10 @@ ResendKeys compute_identity_resend_keys(const BatchItem& item) {
   const PaymentIdentity& identity = item.condition.identity.value();
   const ShortDigest transaction_id_key = find_fingerprint_value(identity, FingerprintKind::transaction_id);
   const KeyDerivation derivation(item.fields);
-  const std::string_view payload = to_string_view(item.payload);
+  const ElementScanner scanner(to_string_view(item.payload));
   ResendKeys keys{.has_transaction_id = transaction_id_key != 0};
   if (keys.has_transaction_id) {
-    const ShortDigest date_key = scan_settlement_date_key(payload);
+    const ShortDigest date_key = scan_settlement_date_key(scanner);
     keys.dated_key = derivation.compute_key(KeyKind::dated_identity, transaction_id_key, date_key,
                                             find_fingerprint_value(identity, FingerprintKind::values));
     keys.plain_key = derivation.compute_key(KeyKind::dated_plain, transaction_id_key, date_key);
@@ -165,17 +200,28 @@ ResendKeys compute_identity_resend_keys(const BatchItem& item) {
       keys.message_transaction_key =
           derivation.compute_use_key(KeyKind::message_transaction, identity.message_key, transaction_id_key);
   }
-  if (item.condition.searched_id && !item.condition.duplicate_of) {
-    keys.recent_keys = std::make_shared<RecentPaymentKeys>(
-        compute_searched_keys(derivation, identity, transaction_id_key, payload));
+  RecentPaymentKeys recent_keys;
+  if (item.condition.searched_id && !item.condition.duplicate_of)
+    recent_keys = compute_searched_keys(derivation, identity, transaction_id_key, scanner);
+  if (keys.message_transaction_key != 0) {
+    const IdentifierTexts texts(scanner);
+    if (!is_ascii(texts.message_id) || !is_ascii(texts.transaction_id))
+      recent_keys.recorded_keys.push_back(
+          compute_ascii_key(derivation, texts, identity.message_key, transaction_id_key));
   }
+  if (!recent_keys.recorded_keys.empty() || !recent_keys.related_keys.empty())
+    keys.recent_keys = std::make_shared<RecentPaymentKeys>(std::move(recent_keys));
   return keys;
 }
 
 ResendKeys compute_plain_resend_keys(const BatchItem& item, ShortDigest message_key) {
   const KeyDerivation derivation(item.fields);
   const auto recent_keys = std::make_shared<RecentPaymentKeys>();
-  const PlainIdentifiers& identifiers = recent_keys->identifiers = scan_plain_identifiers(item, message_key);
+  const ElementScanner scanner(to_string_view(item.payload));
+  const IdentifierTexts texts(scanner);
+  const PlainIdentifiers& identifiers = recent_keys->identifiers =
+      scan_plain_identifiers(item.fields, scanner, texts, message_key);
+  message_key = identifiers.message_key;
   const ShortDigest transaction_id_key = identifiers.transaction_id_key;
   ResendKeys keys{.recent_keys = recent_keys, .has_transaction_id = transaction_id_key != 0};
   recent_keys->recorded_keys = {derivation.compute_use_key(KeyKind::plain_message, message_key)};
@@ -184,12 +230,16 @@ ResendKeys compute_plain_resend_keys(const BatchItem& item, ShortDigest message_
   for (const ShortDigest end_to_end_key : list_recorded_identifiers(identifiers.end_to_end_id))
     recent_keys->recorded_keys.push_back(derivation.compute_use_key(kind, end_to_end_key));
   recent_keys->flagged_amount_key = derivation.compute_use_key(KeyKind::flagged_amount, 0);
-  if (!keys.has_transaction_id) return keys;
-  if (identifiers.has_message_id) {
+  if (identifiers.has_message_id && keys.has_transaction_id) {
     recent_keys->related_keys.push_back(
         derivation.compute_use_key(KeyKind::message_transaction, message_key, transaction_id_key));
+  } else if ((identifiers.has_message_id || !texts.message_id) &&
+             (keys.has_transaction_id || !texts.transaction_id)) {
+    recent_keys->related_keys.push_back(
+        compute_ascii_key(derivation, texts, message_key, transaction_id_key));
   }
-  const ShortDigest date_key = scan_settlement_date_key(to_string_view(item.payload));
+  if (!keys.has_transaction_id) return keys;
+  const ShortDigest date_key = scan_settlement_date_key(scanner);
   keys.has_settlement_date = date_key != 0;
   keys.plain_key = derivation.compute_key(KeyKind::dated_plain, transaction_id_key, date_key);
   keys.flagged_key = keys.compute_flagged_key(item.fields.created_at);

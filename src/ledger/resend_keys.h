@@ -11,7 +11,7 @@
 
 namespace lemark {
 
-// The identifiers of a plain payment. An empty value stands for one that only a parser can read.
+// The identifiers of a plain payment. An empty value stands for one that ElementScanner cannot read.
 struct PlainIdentifiers {
   ShortDigest message_key = 0;
   ShortDigest transaction_id_key = 0;
@@ -20,7 +20,7 @@ struct PlainIdentifiers {
   bool has_message_id = false;  // The MsgId is readable, and no placeholder.
 };
 
-// Keys of the matching horizon, for a plain payment or one with a search.
+// Keys of the matching horizon, for a plain payment, or one with a search or a non-ASCII identifier.
 struct RecentPaymentKeys {
   using KeyList = absl::InlinedVector<uint64_t, 3>;
 

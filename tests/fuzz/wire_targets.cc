@@ -2,6 +2,7 @@
 
 #include "fuzz/fuzz_target.h"
 #include "history/manifest.h"
+#include "ledger/element_scanner.h"
 #include "ledger/frame_check.h"
 #include "ledger/plain_payment.h"
 #include "receipt/receipt.h"
@@ -111,6 +112,10 @@ std::vector<Bytes> create_plain_payment_seeds() {
 
 void scan_payload(const SharedBytes& input) {
   scan_plain_payload("bank01", to_string_view(input.get_view()));
+  const ElementScanner scanner(to_string_view(input.get_view()));
+  scanner.scan_message_id();
+  scanner.scan_payment_id("TxId");
+  scanner.scan_settlement_date();
 }
 
 std::vector<Bytes> create_receipt_seeds() {

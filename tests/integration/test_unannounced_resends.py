@@ -23,8 +23,8 @@ def short_window_sender(start_cluster, tmp_path):
     return MessageSender(start_cluster("--duplicate-window", WINDOW_SECONDS), tmp_path)
 
 
-def format_payment(sender, message_id, uetr, date="2020-01-02", **options):
-    transaction = sender.format_transaction(uetr, "TX", "INSTR")
+def format_payment(sender, message_id, uetr, date="2020-01-02", transaction_id="TX", **options):
+    transaction = sender.format_transaction(uetr, transaction_id, "INSTR")
     transaction = transaction.replace("<ChrgsInf>", f"<IntrBkSttlmDt>{date}</IntrBkSttlmDt><ChrgsInf>")
     return format_message(message_id, [transaction], **options)
 
@@ -60,6 +60,21 @@ def test_plain_original_does_not_pay_after_its_flagged_resend(sender):
     assert send_codes(sender, f"<Envelope>{resend}</Envelope>") == ["ACSC"]
     assert not send_plain_payment(sender, "M1").is_settled
     assert sender.get_paid_minor() == 100
+
+
+@pytest.mark.parametrize("is_plain_first", (False, True))
+def test_payment_with_escaped_identifiers_pays_once(sender, is_plain_first):
+    plain_id, tool_id = "R&amp;D-\u00dc", "R&#38;D-&#xDC;"
+    if is_plain_first:
+        assert send_plain_payment(sender, "M1", transaction_id=plain_id).is_settled
+        resend = format_payment(sender, "M2", generate_uetr(), transaction_id=tool_id)
+        assert send_codes(sender, resend) == ["AM05"]
+    else:
+        original = format_payment(sender, tool_id, generate_uetr(), transaction_id=tool_id)
+        assert send_codes(sender, original) == ["ACSC"]
+        assert not send_plain_payment(sender, plain_id, transaction_id=plain_id).is_settled
+    assert sender.get_paid_minor() == 100
+    assert send_plain_payment(sender, plain_id, transaction_id=f"{plain_id}2").is_settled
 
 
 def test_unsent_salary_pays_in_a_resend_with_new_instruction_ids(sender):

@@ -1,6 +1,8 @@
 // The rules of format version 5 for resends that nothing announces, and for plain payments beside their
 // resends.
 
+#include <random>
+
 #include "ledger/resend_keys.h"
 #include "payments/payment_payload.h"
 #include "unit/payment_history/ledger_pair.h"
@@ -16,16 +18,19 @@ struct MessageFields {
   std::string date = "2027-01-04";
   std::string text = "Rent";
   uint64_t amount_minor = 1;
+  std::string encoding = "UTF-8";  // The declared one. The other fields are already encoded.
 
   std::string format_payload() const {
     const auto format_element = [](std::string_view name, const std::string& value) {
       return value.empty() ? "" : fmt::format("<{0}>{1}</{0}>", name, value);
     };
     return fmt::format(
-        "<Document><FIToFICstmrCdtTrf><GrpHdr>{}</GrpHdr><CdtTrfTxInf><PmtId>{}{}{}</PmtId>{}<RmtInf>{}</"
+        "<?xml version='1.0' "
+        "encoding='{}'?><Document><FIToFICstmrCdtTrf><GrpHdr>{}</GrpHdr><CdtTrfTxInf><PmtId>{}{}{}</"
+        "PmtId>{}<RmtInf>{}</"
         "RmtInf>"
         "</CdtTrfTxInf></FIToFICstmrCdtTrf></Document>",
-        format_element("MsgId", message_id), format_element("InstrId", instruction_id),
+        encoding, format_element("MsgId", message_id), format_element("InstrId", instruction_id),
         format_element("EndToEndId", end_to_end_id), format_element("TxId", transaction_id),
         format_element("IntrBkSttlmDt", date), format_element("Ustrd", text));
   }
@@ -100,7 +105,21 @@ const std::vector<std::pair<MessageFields, MessageFields>> resent_messages = {
     {{.transaction_id = ""}, {.message_id = "N"}},
     {{.transaction_id = "", .end_to_end_id = "NOTPROVIDED"},
      {.transaction_id = "", .end_to_end_id = "NOTPROVIDED"}},
-    {{.message_id = "&#77;", .transaction_id = "&#84;", .end_to_end_id = "&#69;"}, {}}};
+    {{.message_id = "&#77;", .transaction_id = "&#84;", .end_to_end_id = "&#69;"}, {}},
+    // The scanner does not decode ISO 8859-5, in which 0xB6 is U+0416.
+    {{.instruction_id = "\xB6", .encoding = "ISO-8859-5"},
+     {.transaction_id = "U", .instruction_id = "\u0416"}},
+    {{.instruction_id = "\u0416"},
+     {.transaction_id = "U", .instruction_id = "\xB6", .encoding = "ISO-8859-5"}},
+    {{.end_to_end_id = "\xB6", .encoding = "ISO-8859-5"}, {.transaction_id = "U", .end_to_end_id = "\u0416"}},
+    {{.end_to_end_id = "\u0416"}, {.transaction_id = "U", .end_to_end_id = "\xB6", .encoding = "ISO-8859-5"}},
+    {{.transaction_id = "", .end_to_end_id = "\xB6", .encoding = "ISO-8859-5"},
+     {.message_id = "N", .transaction_id = "", .end_to_end_id = "\u0416"}},
+    {{.transaction_id = "", .end_to_end_id = "\u0416"},
+     {.message_id = "N", .transaction_id = "", .end_to_end_id = "\xB6", .encoding = "ISO-8859-5"}},
+    {{.message_id = "\xB6", .encoding = "ISO-8859-5"}, {.message_id = "\u0416", .transaction_id = "U"}},
+    {{.transaction_id = "\xB6", .end_to_end_id = "NOTPROVIDED", .encoding = "ISO-8859-5"},
+     {.message_id = "N", .transaction_id = "\u0416", .end_to_end_id = "NOTPROVIDED"}}};
 
 TEST(ResendRaceTest, PlainOriginalOutdatesTheSearchOfItsResend) {
   for (const auto& [original, resend] : resent_messages) {
@@ -125,6 +144,88 @@ TEST(ResendRaceTest, PlainOriginalIsRefusedAfterItsResend) {
   RacingLedger ledger;
   EXPECT_EQ(ledger.send_identity({}, false), Disposition::appended);
   EXPECT_EQ(ledger.send_plain({}), Outcome::duplicate);
+}
+
+struct GeneratedIdentifier {
+  std::string utf8_text;
+  std::string other_text;  // Another spelling, in the requested encoding.
+};
+
+GeneratedIdentifier generate_identifier(std::string_view encoding, std::mt19937_64& random) {
+  std::vector<GeneratedIdentifier> characters = {{"A", "A"},
+                                                 {"B", "&#66;"},
+                                                 {"&amp;", "&#x26;"},
+                                                 {"'", "&apos;"},
+                                                 {"&lt;", "<![CDATA[<]]>"},
+                                                 {"C", "<!--c-->C"},
+                                                 {"/TxId/MsgId", "/TxId/MsgId"},
+                                                 {"\U0001F4B6", "&#x1F4B6;"}};
+  characters.insert(
+      characters.end(), 3,
+      {encoding == "ISO-8859-5" ? "\u043C" : "\u00DC", encoding == "UTF-8" ? "\u00DC" : "\xDC"});
+  GeneratedIdentifier identifier;
+  for (uint64_t count = 1 + random() % 3; count > 0; --count) {
+    const GeneratedIdentifier& character = characters[random() % characters.size()];
+    identifier.utf8_text += character.utf8_text;
+    identifier.other_text += character.other_text;
+  }
+  return identifier;
+}
+
+TEST(ResendRaceTest, PlainCopyIsRefusedInEverySpellingAndNewPaymentsSettle) {
+  std::mt19937_64 random(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp): the test is deterministic.
+  for (int round = 0; round < 120; ++round) {
+    const std::string encoding = std::array{"UTF-8", "ISO-8859-1", "windows-1252", "ISO-8859-5"}[round % 4];
+    const GeneratedIdentifier message_id = generate_identifier(encoding, random);
+    const GeneratedIdentifier transaction_id = generate_identifier(encoding, random);
+    MessageFields paid{.message_id = message_id.utf8_text, .transaction_id = transaction_id.utf8_text};
+    MessageFields copy{.message_id = message_id.other_text,
+                       .transaction_id = transaction_id.other_text,
+                       .encoding = encoding};
+    const int rule_number = round % 3;
+    if (rule_number == 1) {
+      paid.message_id = "N";
+      paid.end_to_end_id = copy.end_to_end_id = "NOTPROVIDED";
+    } else if (rule_number == 2) {
+      paid.transaction_id = "U";
+    }
+    SCOPED_TRACE(paid.format_payload() + '\n' + copy.format_payload());
+    RacingLedger ledger;
+    if (rule_number == 0) {
+      EXPECT_EQ(ledger.send_identity(paid, false), Disposition::appended);
+    } else {
+      ledger.pay_flagged(paid);
+    }
+    EXPECT_EQ(ledger.send_plain(copy), Outcome::duplicate);
+    if (encoding == "ISO-8859-5") continue;
+    copy.transaction_id += "2";
+    copy.end_to_end_id = "F&amp;";
+    EXPECT_EQ(ledger.send_plain(copy), Outcome::settled);
+  }
+}
+
+TEST(ResendRaceTest, PlainPaymentWithAnUnreadableTxIdSettlesBesideOtherIdentifiers) {
+  RacingLedger ledger;
+  EXPECT_EQ(ledger.send_identity({}, false), Disposition::appended);
+  EXPECT_EQ(ledger.send_identity({.message_id = "N", .transaction_id = "\u0416"}, false),
+            Disposition::appended);
+  EXPECT_EQ(ledger.send_plain({.transaction_id = "\xB6", .encoding = "ISO-8859-5"}), Outcome::settled);
+}
+
+TEST(ResendRaceTest, EscapedMsgIdOfAPlainPaymentRequiresASearchAsInVersion4) {
+  for (const FormatVersion version : {format_version_4, format_version_5}) {
+    RacingLedger ledger(version);
+    EXPECT_EQ(ledger.send_plain({.message_id = "R&amp;D"}), Outcome::settled);
+    EXPECT_EQ(ledger.send_identity({.message_id = "N", .transaction_id = "U"}, false),
+              Disposition::search_required);
+  }
+}
+
+TEST(ResendRaceTest, EscapedTxIdOfAPlainPaymentRequiresASearchUnderAnotherMsgId) {
+  RacingLedger ledger;
+  EXPECT_EQ(ledger.send_plain({.transaction_id = "R&amp;D"}), Outcome::settled);
+  EXPECT_EQ(ledger.send_identity({.message_id = "N", .transaction_id = "R&amp;D"}, false),
+            Disposition::search_required);
 }
 
 // Each is a cache miss in every segment of the matching horizon.

@@ -7,6 +7,7 @@
 
 #include <random>
 
+#include "ledger/element_scanner.h"
 #include "payments/payment_payload.h"
 
 namespace lemark {
@@ -89,6 +90,87 @@ TEST(PlainPaymentTest, ScanReturnsTheParsedMessageKeyOrTheUnknownKey) {
     ++(scanned_key == parsed_key ? exact_count : unknown_count);
   }
   EXPECT_GT(std::min(exact_count, unknown_count), 1000U);
+}
+
+// Returns an element with generated tags and content, in UTF-8 or ISO 8859-1.
+std::string generate_element(std::string_view name, bool is_utf8, std::mt19937_64& random) {
+  const std::vector<std::string> fragments = {"A",
+                                              "7",
+                                              " ",
+                                              "\r\n",
+                                              "\r",
+                                              "\t",
+                                              "&amp;",
+                                              "&apos;",
+                                              "&quot;",
+                                              "&lt;",
+                                              "&gt;",
+                                              "&#32;",
+                                              "&#13;",
+                                              "&#0220;",
+                                              "&#x20aC;",
+                                              "&#x1F4B6;",
+                                              is_utf8 ? "\u00DC" : "\xDC",
+                                              "<!--c-->",
+                                              "<![CDATA[&<]]>",
+                                              "<?p x?>",
+                                              "!",
+                                              fmt::format("/{}", name),
+                                              fmt::format("<!--<{0}>C</{0}>-->", name)};
+  std::string content;
+  for (uint64_t count = random() % 4; count > 0; --count) content += fragments[random() % fragments.size()];
+  const char* prefix = random() % 4 == 0 ? "p:" : "";
+  const char* attributes = std::array{"", "", "", "", " ", " a='/>'"}[random() % 6];
+  return random() % 8 == 0 ? "" : fmt::format("<{0}{1}{2}>{3}</{0}{1}>", prefix, name, attributes, content);
+}
+
+TEST(PlainPaymentTest, ScannerReturnsTheParsedTextOfGeneratedElements) {
+  std::mt19937_64 random(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp): the test is deterministic.
+  for (int round = 0; round < 20'000; ++round) {
+    const std::string encoding = std::array{"UTF-8", "ISO-8859-1", "windows-1252", "UTF-16"}[round % 4];
+    std::vector<std::string> elements;
+    for (const char* name : {"MsgId", "IntrBkSttlmDt", "InstrId", "EndToEndId", "TxId", "IntrBkSttlmDt"})
+      elements.push_back(generate_element(name, encoding == "UTF-8", random));
+    const std::string text = fmt::format(
+        "<?xml version='1.0' encoding='{}'?><Document xmlns:p='u'><FIToFICstmrCdtTrf><GrpHdr>{}{}</GrpHdr>"
+        "<CdtTrfTxInf><PmtId>{}{}{}</PmtId>{}</CdtTrfTxInf></FIToFICstmrCdtTrf></Document>",
+        encoding, elements[0], elements[1], elements[2], elements[3], elements[4], elements[5]);
+    std::string payload = text;
+    if (encoding == "UTF-16")
+      payload = random() % 2 == 0 ? "\xFF\xFE" + widen_text(text, 2, false)
+                                  : "\xFE\xFF" + widen_text(text, 2, true);
+    const PaymentPayload parsed(payload);
+    const ElementScanner scanner(payload);
+    ASSERT_EQ(scanner.scan_message_id(), parsed.get_message().get_text("GrpHdr/MsgId")) << text;
+    for (const std::string name : {"InstrId", "EndToEndId", "TxId"})
+      ASSERT_EQ(scanner.scan_payment_id(name), parsed.get_transaction().get_text("PmtId/" + name)) << text;
+    const std::string& date = parsed.get_transaction().get_text("IntrBkSttlmDt");
+    ASSERT_EQ(scanner.scan_settlement_date(),
+              date.empty() ? parsed.get_message().get_text("GrpHdr/IntrBkSttlmDt") : date)
+        << text;
+  }
+}
+
+TEST(PlainPaymentTest, ScannerReturnsTheParsedTextOrNothingInAnyEncoding) {
+  std::mt19937_64 random(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp): the test is deterministic.
+  for (int round = 0; round < 20'000; ++round) {
+    const std::string payload = generate_message_spelling(random);
+    // Malformed and truncated payloads must not crash the scanner either.
+    ElementScanner(std::string_view(payload).substr(0, random() % payload.size())).scan_message_id();
+    const std::optional<std::string> message_id = ElementScanner(payload).scan_message_id();
+    if (!message_id || parse_message_key(payload) == 0) continue;
+    ASSERT_EQ(*message_id, PaymentPayload(payload).get_message().get_text("GrpHdr/MsgId")) << payload;
+  }
+}
+
+TEST(PlainPaymentTest, ScannerReportsNoAbsentElementInEbcdic) {
+  EXPECT_EQ(ElementScanner(ebcdic_declaration_start).scan_payment_id("TxId"), std::nullopt);
+}
+
+TEST(PlainPaymentTest, ScannerDecodesSurrogatePairs) {
+  const std::string payload =
+      widen_text("<GrpHdr><MsgId>", 2, true) + "\xD8\x3D\xDC\xB6" + widen_text("</MsgId></GrpHdr>", 2, true);
+  EXPECT_EQ(ElementScanner(payload).scan_message_id(), "\U0001F4B6");
 }
 
 TEST(PlainPaymentTest, UsualMessageHasItsOwnKeyAndOtherContentHasNone) {
