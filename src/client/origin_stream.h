@@ -42,6 +42,8 @@ class OriginStream {
   // The version to sign batches in, or nothing while no second replica has confirmed an old one.
   std::optional<FormatVersion> find_format_version();
   void record_receipt() { bypass_.record_receipt(); }
+  // For how long transfers have waited since the last receipt.
+  Duration get_wait_duration() const { return bypass_.get_wait_time(); }
   // The latest one that the client knew when it last opened a stream.
   uint64_t get_configuration_number() const { return configuration_number_; }
   // What most recently kept requests from being answered.

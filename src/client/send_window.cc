@@ -17,6 +17,9 @@ constexpr Duration max_pause_duration = std::chrono::seconds(1);
 constexpr Duration window_limit_lifetime = std::chrono::seconds(2);
 // A refusal costs the uploads behind it, so the limit then grows by only this fraction per round trip.
 constexpr double growth_after_refusal = 1.0 / 8;
+// A failover is shorter. Without a queue, the limit then doubles in each round trip.
+constexpr Duration min_outage_duration = std::chrono::seconds(1);
+constexpr double batch_count_after_outage = 4;
 constexpr int window_latency_smoothing = 8;
 
 double divide_durations(Duration dividend, Duration divisor) {
@@ -28,6 +31,14 @@ double divide_durations(Duration dividend, Duration divisor) {
 bool SendWindow::has_capacity(size_t open_batch_count, TimePoint now) const {
   return !is_congested(now) ||
          static_cast<double>(std::max(open_batch_count, requests_.size()) + 1) <= max_batch_count_;
+}
+
+void SendWindow::start_stream(Duration wait_duration, TimePoint now) {
+  requests_.clear();
+  resume_time_ = {};
+  if (wait_duration < min_outage_duration) return;
+  max_batch_count_ = batch_count_after_outage;
+  limit_expiry_time_ = now + window_limit_lifetime;
 }
 
 void SendWindow::record_response(uint64_t request_id, const Response& response, TimePoint now) {

@@ -12,8 +12,8 @@ namespace lemark {
 constexpr Duration target_queue_delay = std::chrono::milliseconds(20);
 
 // One client's congestion control. It limits the unanswered batches, so that a backlog waits in the client,
-// unsigned. Only the origin's refusals and its reports of queueing set a limit, never the latency: a slow
-// disk or a long link needs more batches in flight, not fewer.
+// unsigned. Only an outage, the origin's refusals and its reports of queueing set a limit, never the latency:
+// a slow disk or a long link needs more batches in flight, not fewer.
 //
 // A member can have more clients than its origins have room for batches. So refusals also pause the client,
 // for a time that doubles while they continue.
@@ -41,11 +41,9 @@ class SendWindow {
   bool is_silent(Duration duration, TimePoint now) const {
     return !requests_.empty() && now - answer_time_ >= duration;
   }
-  // The stream was replaced.
-  void clear_requests() {
-    requests_.clear();
-    resume_time_ = {};
-  }
+  // The stream was replaced, after transfers had waited for `wait_duration` without a receipt. After a long
+  // wait, every other client has a backlog too, so the limit starts low (journal/drain-after-outage.md).
+  void start_stream(Duration wait_duration, TimePoint now);
 
   // A waiting batch is dropped this long before its deadline. That is zero during an
   // outage, and most of `timeout` once batches have kept expiring although the ledger answers: otherwise

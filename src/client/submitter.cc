@@ -463,7 +463,7 @@ void Submitter::send_attempt(BatchMap::iterator position) {
 }
 
 void Submitter::handle_stream_start() {
-  window_.clear_requests();
+  window_.start_stream(stream_.get_wait_duration(), Clock::now());
   abandoned_requests_.clear_requests();
   for (auto position = batches_.begin(); position != batches_.end(); ++position) {
     const auto& [batch_id, batch] = *position;
