@@ -10,6 +10,10 @@ namespace {
 // A quarter of the leader's allowance for an origin: 2 MiB a second with the default max_uncommitted_bytes.
 constexpr Duration waste_allowance_interval = std::chrono::seconds(128);
 
+// After the loss of a site, each commit waits for the slowest remaining machine. That time is no queue, so a
+// lower window would only lower the rate (journal/window-without-spare-voter.md).
+constexpr Duration slowest_voter_allowance = std::chrono::milliseconds(150);
+
 // Origins, and the processes of one origin, count from different values. The result does not reveal `secret`.
 SubmissionId derive_first_submission_id(uint64_t secret) {
   const Digest digest = compute_sha256({encode_fields(secret)});
@@ -361,7 +365,10 @@ Duration OpenBatches::estimate_network_latency() const {
   const size_t quorum_offset = std::popcount(voters) / 2;
   const Duration quorum_round_trip =
       quorum_offset < round_trips.size() ? round_trips[quorum_offset] : Duration();
-  return leader_round_trip + quorum_round_trip + runtime_.batching_interval.get_interval();
+  const bool has_lost_spare_voters =
+      round_trips.size() <= quorum_offset + 1 && std::ssize(round_trips) < std::popcount(voters);
+  return leader_round_trip + quorum_round_trip + runtime_.batching_interval.get_interval() +
+         (has_lost_spare_voters ? slowest_voter_allowance : Duration());
 }
 
 size_t OpenBatches::count_window_bytes() const {

@@ -144,7 +144,7 @@ class OpenBatches : public Component, public FrameObserver {
   void set_execution(const SharedOpenBatch& open, OpenBatch::Execution execution);
   void finish_batch(OpenBatch& open);
   void report_pending_batches();
-  // An upper bound of the time from here through the leader and the quorum, and back.
+  // An upper bound of the time from here through the leader and the quorum, and back, without queues.
   Duration estimate_network_latency() const;
   void record_stages(const OpenBatch& open);
 

@@ -1,4 +1,6 @@
 #include "scenario/scripts/three_sites.h"
+#include "testing/test_batch.h"
+#include "testing/test_genesis.h"
 
 namespace lemark::simulation {
 namespace {
@@ -193,6 +195,26 @@ LEMARK_SCENARIO(isolated_leader_delays_writes_briefly, 10) {
 
 LEMARK_SCENARIO(lost_site_delays_writes_briefly, 20) {
   check_longest_wait(script, site_b | site_c, 500ms, [&] { script.get_network().isolate_group(site_a); });
+}
+
+// Each commit needs r6, whose messages are late. The origin's 16 MB/s exceed its usual window at that
+// latency.
+LEMARK_SCENARIO(slow_survivor_of_a_lost_site_causes_no_backlog, 1) {
+  start_three_sites(script, 3);
+  script.crash_replicas(site_a, CrashKind::kill);
+  script.run_for(1s);
+  script.get_network().set_retransmissions(make_set({6}), 20, 70ms);
+  size_t batch_count = 0;
+  const auto submit_batch = [&](ReplicaId origin, const auto& record_success) {
+    const std::string member = format_member_name(++batch_count % 2);
+    const SharedBatch batch =
+        make_test_batch(member, {{.reference = fmt::format("large-{}", batch_count),
+                                  .created_at = script.get_cluster().get_context().get_wall_time(),
+                                  .debtor_account = member,
+                                  .payload = std::string(size_t{32} << 10, 'x')}});
+    submit_with_retries(script, origin, batch, record_success);
+  };
+  require_latency_at_most(measure_max_latency(script, make_set({4}), 2s, 2ms, submit_batch), 400ms);
 }
 
 LEMARK_SCENARIO(handover_delays_writes_briefly, 10) {

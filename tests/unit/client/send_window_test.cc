@@ -68,6 +68,22 @@ TEST_F(SendWindowTest, OneStallSetsNoLimit) {
   EXPECT_EQ(run_round_trip(30ms), backlog_batch_count);
 }
 
+TEST_F(SendWindowTest, FailoverSetsNoLimit) {
+  window_.start_stream(500ms, now_);
+  EXPECT_EQ(run_round_trip(30ms), backlog_batch_count);
+}
+
+TEST_F(SendWindowTest, LimitAfterAnOutageStartsLowAndDoubles) {
+  window_.start_stream(10s, now_);
+  for (const size_t expected_count : {4, 8, 16, 32}) EXPECT_EQ(run_round_trip(30ms), expected_count);
+}
+
+TEST_F(SendWindowTest, LimitAfterAnOutageExpiresIfCommitsAreSlow) {
+  window_.start_stream(10s, now_);
+  EXPECT_EQ(run_round_trip(3s), 4);
+  EXPECT_EQ(run_round_trip(3s), backlog_batch_count);
+}
+
 TEST_F(SendWindowTest, RefusalHalvesTheWindowOncePerRoundTripAndSlowsItsGrowth) {
   run_round_trip(1ms, {.retry_delay = 0ms});
   EXPECT_EQ(run_round_trip(1ms, {.retry_delay = 0ms}), 500);
