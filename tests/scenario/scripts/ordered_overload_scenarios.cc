@@ -8,11 +8,11 @@
 namespace lemark::simulation::ordered_overload {
 namespace {
 
-constexpr OperationCosts costs{
+constexpr OperationCosts stream_costs{
     .call = 50us, .signature_check = 2ms, .history_job = 1ms, .request_read = 100us, .request_check = 400us};
-constexpr int64_t peak_rate = 1s / costs.signature_check;
-constexpr ReplicaId replica_count = 3;
-constexpr size_t payload_bytes = size_t{32} << 10;
+constexpr int64_t stream_peak_rate = 1s / stream_costs.signature_check;
+constexpr ReplicaId stream_replica_count = 3;
+constexpr size_t stream_payload_bytes = size_t{32} << 10;
 constexpr size_t stream_count = 16;
 constexpr Duration resubmission_interval = 300ms;
 constexpr Duration attempt_timeout = 4 * resubmission_interval;
@@ -72,7 +72,7 @@ class StreamingMember : public std::enable_shared_from_this<StreamingMember> {
     const TestTransfer transfer{.reference = std::to_string(attempt.number),
                                 .created_at = creation_times_.at(attempt.number),
                                 .debtor_account = member,
-                                .payload = std::string(payload_bytes, 'x')};
+                                .payload = std::string(stream_payload_bytes, 'x')};
     host_.post_submission({.batch = make_stream_batch(member, {transfer},
                                                       signs_order_ ? std::optional(position) : std::nullopt),
                            .callback = std::bind_front(&StreamingMember::handle_update, shared_from_this(),
@@ -117,19 +117,19 @@ class StreamingMember : public std::enable_shared_from_this<StreamingMember> {
 };
 
 std::shared_ptr<StreamingMember> start_member(Script& script, bool signs_order) {
-  script.start_cluster(replica_count);
-  for (ReplicaId replica = 0; replica < replica_count; ++replica)
-    script.get_host(replica).set_operation_costs(costs);
+  script.start_cluster(stream_replica_count);
+  for (ReplicaId replica = 0; replica < stream_replica_count; ++replica)
+    script.get_host(replica).set_operation_costs(stream_costs);
   return std::make_shared<StreamingMember>(script, signs_order);
 }
 
 // At 80% of the capacity, the backlog of 500 transfers would drain in 3.4 s.
 void require_drain_after_burst(Script& script, bool signs_order) {
   const auto member = start_member(script, signs_order);
-  member->offer_load(2 * peak_rate, 1s);
-  member->offer_load(peak_rate / 2, 4s);
+  member->offer_load(2 * stream_peak_rate, 1s);
+  member->offer_load(stream_peak_rate / 2, 4s);
   const size_t backlog = member->get_backlog();
-  require_condition(backlog <= peak_rate / 5, "the backlog has {} transfers", backlog);
+  require_condition(backlog <= stream_peak_rate / 5, "the backlog has {} transfers", backlog);
   member->abandon_transfers();
 }
 
@@ -142,9 +142,9 @@ LEMARK_SCENARIO(backlog_of_unordered_streams_drains, 1) {
 // These two are known issues.
 LEMARK_SCENARIO(DISABLED_surge_of_ordered_streams_keeps_goodput, 1) {
   const auto member = start_member(script, /*signs_order=*/true);
-  member->offer_load(2 * peak_rate, 1s);
-  const int64_t goodput = member->offer_load(2 * peak_rate, 2s);
-  require_condition(goodput >= peak_rate * 9 / 10, "the goodput is {} a second", goodput);
+  member->offer_load(2 * stream_peak_rate, 1s);
+  const int64_t goodput = member->offer_load(2 * stream_peak_rate, 2s);
+  require_condition(goodput >= stream_peak_rate * 9 / 10, "the goodput is {} a second", goodput);
   member->abandon_transfers();
 }
 
