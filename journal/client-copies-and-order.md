@@ -17,3 +17,4 @@ The changes of [client-backlogs](client-backlogs.md) let a call wait for another
 
 A copy now has an entry in the merger, which hashes its payload. Its first repetition on the same client stores the payload.
 A handle is released without a lock only once its transfer has a receipt. Otherwise the last submission could miss a concurrent subscriber.
+Neither cost was measured by itself. In one run each, both of the testers' outage cases still drain within 30 s: 79,400 transfers at half of the peak, and 57,300 with resubmissions at 35%.
