@@ -4,18 +4,22 @@ import csv
 import json
 import time
 import uuid
+from contextlib import ExitStack
 from dataclasses import replace
 from unittest.mock import Mock
 
 import pytest
 
 from lemark import Answer, LostEntriesError, Status, Transfer, resend_status
+from support.cluster import Cluster
 from support.gateway import Gateway
 from support.history import get_history_metric, submit_history
+from support.key_import import wait_for_version_4
 from support.lost_segment import NAMES, delete_segments, reconcile_member, start_archived_ledger
 from support.messages import MessageSender, format_message, generate_uetr, list_codes
 from support.payments import CSV_HEADER, get_current_time, wait_for_window_to_pass
-from support.programs import wait_until
+from support.previous_release import REPLICA_NAMES, PreviousReleaseCluster, restart_processes
+from support.programs import reserve_ports, wait_until
 from support.unarchived_gap import recover_without_health_check
 
 LOSS_TEXT = "were lost in a disaster recovery"
@@ -298,3 +302,28 @@ def test_python_status_with_created_at_needs_no_latest_use(monkeypatch):
     answer = Answer(Status.UNKNOWN)
     result = resend_status.resolve_resend_status(Mock(), "bank03", "rent", get_current_time(), answer, 0)
     assert result is answer
+
+
+def test_queued_payment_of_version_4_has_no_lost_reuse(archives, tmp_path):
+    cluster, window_seconds, indexes = Cluster(tmp_path / "cluster"), 8, []
+
+    def start_with_payment(*options, settings):
+        layout = ("--members", 4, "--base-port", ports[0], "--duplicate-window", window_seconds)
+        release_cluster = PreviousReleaseCluster(cluster.directory, "1.3.0")
+        release_cluster.start_all("--replicas", 3, *layout, *options, settings=settings)
+        transfer = Transfer("rent", "bank03", "bank04", 1, "EUR", mode="queue")
+        indexes.append(cluster.connect_client("bank03").submit_transfer(transfer).receipt.index)
+        time.sleep(window_seconds + 1)  # Probes could move the lost entry beyond the trimmed part of the log.
+        restart_processes(cluster, "validator", *REPLICA_NAMES)
+        wait_for_version_4(cluster)
+        client = cluster.connect_client("bank01")
+        submit_history(client, "between", batch_count=4)
+        indexes.append(client.submit_transfer(Transfer("lost", "bank01", "bank04", 1, "EUR")).receipt.index)
+        return cluster
+
+    with reserve_ports(11) as ports, ExitStack() as stack:
+        stack.callback(cluster.tear_down)
+        start_archived_ledger(start_with_payment, archives)
+        recover_without_entry(cluster, archives, indexes[1])
+        wait_for_window_to_pass(cluster)
+        assert cluster.connect_client("bank03").get_status("rent").receipt.index == indexes[0]
