@@ -54,3 +54,10 @@ The recovery link has only the resume checkpoint, which no disk of either side h
 **Fix.** It also runs if the replay ends before the next recovery's checkpoint. `prepare` then stops, and needs a data directory of the selected side, or a copy without the other side's segments.
 
 **Test.** The end of `test_recovered_ledger_passes_audits_and_the_next_recovery`.
+
+**The same loss with a disk.** A review of that fix found that a data directory still skipped the comparison. With `--from-genesis`, 6 of 8 combinations of a disk and a gap resumed on the discarded side, also in the first recovery.
+Now only a replay that has the highest log's checkpoint, above the divergence, skips it (`is_side_proven_by_log`). The same test covers a disk of each epoch.
+
+**Cost.** If a fork and damage coincide, `prepare` can stop although its replay is on the selected side.
+
+**What remains.** A gap that covers every index of the discarded side leaves no two roots to compare. This was not tested.

@@ -117,15 +117,26 @@ void check_unreplayed_segments(const AuditContext& context, const EpochTree& tre
               fork_remedy);
 }
 
+// find_divergent_segments classifies segments only back to the last gap, so a replay that ends before that
+// gap can be on either side of a fork in `epoch`. One that has the highest log's checkpoint is on its side.
+bool is_side_proven_by_log(const SourceSurvey& survey, const AuditedLedger& selected, const Epoch& epoch) {
+  const Checkpoint* highest = nullptr;
+  for (const CertifiedTip& tip : survey.get_tips()) {
+    if (tip.kind == CertifiedTip::Kind::log && (highest == nullptr || highest->id < tip.checkpoint.id))
+      highest = &tip.checkpoint;
+  }
+  if (highest == nullptr || !selected.contains_checkpoint(*highest)) return false;
+  return std::ranges::any_of(selected.branch.get_divergent_segments(), [&](const auto& entry) {
+    return entry.second.epoch == &epoch && entry.second.last_shared_index < highest->id.index;
+  });
+}
+
 // The tips omit the shorter side of a fork if an archive has both sides. Throws Error(corrupt_data) if a
 // segment that `epoch` has certified contradicts `selected`, unless a data directory has selected the side.
-void check_archived_segments(const AuditContext& context, const EpochTree& tree,
+void check_archived_segments(const AuditContext& context, const SourceSurvey& survey,
                              const AuditedLedger& selected, const Epoch& epoch) {
-  // The segments of a later epoch select a side only back to the last gap.
-  const bool follows_log = is_data_directory(selected.directory) || selected.branch.get_epoch() == &epoch;
-  if (follows_log && std::ranges::any_of(selected.branch.get_divergent_segments(),
-                                         [&](const auto& entry) { return entry.second.epoch == &epoch; }))
-    return;
+  if (is_side_proven_by_log(survey, selected, epoch)) return;
+  const EpochTree& tree = survey.get_tree();
   std::optional<std::pair<std::filesystem::path, EntryId>> conflict;
   LogIndex first_unreplayed_index = UINT64_MAX;
   const auto compare_manifest = [&](const SegmentFile& file) {
@@ -251,7 +262,7 @@ void check_certificates(const AuditContext& context, const SourceSurvey& survey,
   // A replay that ends before that checkpoint can be on the side of a fork that the recovery has discarded.
   if (&last_epoch == &selected_epoch ||
       selected.last_index < last_epoch.recoveries.at(selected_epoch.recoveries.size()).resume_id.index)
-    check_archived_segments(context, survey.get_tree(), selected, selected_epoch);
+    check_archived_segments(context, survey, selected, selected_epoch);
 }
 
 }  // namespace lemark

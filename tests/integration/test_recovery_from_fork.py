@@ -74,8 +74,12 @@ def test_recovered_ledger_passes_audits_and_the_next_recovery(
     for path in list(archive.glob("0*/0*-0*")):
         if path.name not in first_side_names and int(path.name[:20]) <= gap_index <= int(path.name[21:41]):
             path.unlink()
-    result = prepare_recovery(cluster, [archive], ["r10"], "--allow-damage", "--allow-site-majority")
-    assert result.returncode != 0 and re.search(FORK_ERRORS, result.stderr), result.stdout + result.stderr
+    # A disk does not identify it either, because a replay from genesis ends before that disk's log.
+    for number, disk_names in enumerate([(), ("r4",), ("r2",)]):
+        options = ["--allow-damage", "--allow-site-majority", *(["--from-genesis"] if disk_names else [])]
+        sources = [*list_disks(cluster, *disk_names), archive]
+        result = prepare_recovery(cluster, sources, [f"r{10 + number}"], *options)
+        assert result.returncode != 0 and re.search(FORK_ERRORS, result.stderr), (disk_names, result.stdout)
 
 
 def test_prepare_stops_at_a_fork_that_only_archives_show(start_cluster, archives):
