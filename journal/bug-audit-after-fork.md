@@ -60,4 +60,5 @@ Now only a replay that has the highest log's checkpoint, above the divergence, s
 
 **Cost.** If a fork and damage coincide, `prepare` can stop although its replay is on the selected side.
 
-**What remains.** A gap that covers every index of the discarded side leaves no two roots to compare. This was not tested.
+**What remains.** A gap that covers every index of the discarded side leaves no two roots to compare, and `prepare` resumed on that side in 6 of 6 such inputs (`test_gap_over_discarded_side.py`).
+The frontier after the gap has subtree hashes that could contradict the replay, but only if a subtree ends inside the discarded side. That comparison was not tried.
