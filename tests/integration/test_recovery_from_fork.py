@@ -79,7 +79,12 @@ def test_recovered_ledger_passes_audits_and_the_next_recovery(
         options = ["--allow-damage", "--allow-site-majority", *(["--from-genesis"] if disk_names else [])]
         sources = [*list_disks(cluster, *disk_names), archive]
         result = prepare_recovery(cluster, sources, [f"r{10 + number}"], *options)
-        assert result.returncode != 0 and re.search(FORK_ERRORS, result.stderr), (disk_names, result.stdout)
+        if disk_names and result.returncode == 0:
+            # The disk still has the missing segment's entries, so the replay reaches the recovered epoch.
+            last_index = int(re.search(r"Copied entries 1 to (\d+)", result.stdout)[1])
+            assert last_index >= max(receipt.index for _, receipt in payments), (disk_names, result.stdout)
+        else:
+            assert result.returncode != 0 and re.search(FORK_ERRORS, result.stderr), result.stdout
 
 
 def test_prepare_stops_at_a_fork_that_only_archives_show(start_cluster, archives):
