@@ -62,3 +62,8 @@ Now only a replay that has the highest log's checkpoint, above the divergence, s
 
 **What remains.** A gap that covers every index of the discarded side leaves no two roots to compare, and `prepare` resumed on that side in 6 of 6 such inputs (`test_gap_over_discarded_side.py`).
 The frontier after the gap has subtree hashes that could contradict the replay, but only if a subtree ends inside the discarded side. That comparison was not tried.
+
+## Open: new replicas stayed unhealthy once
+
+In 1 of 14 runs of `test_recovered_ledger_passes_audits_and_the_next_recovery`, at a load average near 190, the three new replicas were not healthy after 120 s.
+Two of them logged `no source has entries 1 to 844 of history yet` every 40 s. The cause is unknown, and the logs were not kept.
