@@ -36,7 +36,7 @@ void OpenTransfers::Handle::record_unordered_request() {
 }
 
 TimePoint OpenTransfers::Handle::get_resend_time(TimePoint submission_time) const {
-  return entry_->send_time.load() + std::chrono::abs(submission_time - entry_->submission_time.load());
+  return entry_->send_time.load() + (submission_time - entry_->submission_time.load());
 }
 
 void OpenTransfers::Handle::set_content(Content content) {

@@ -55,6 +55,8 @@ class OpenTransfers {
     bool is_in_flight() const;
     // Requires is_in_flight. The time at which a call from `submission_time` follows that request by as much
     // as it has followed that request's call. So time in a queue does not count for a resubmission timer.
+    // For an earlier call it has passed. Otherwise a client that is one interval behind would stay there, and
+    // wait for the copy of each of its transfers.
     TimePoint get_resend_time(TimePoint submission_time) const;
     // The client that has added the transfer first.
     const void* get_owner() const { return entry_->owner; }

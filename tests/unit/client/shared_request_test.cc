@@ -214,6 +214,8 @@ TEST(OpenTransfersTest, TimeInTheQueueDoesNotCountForTheResendTime) {
   const OpenTransfers::Handle copy = table.find_transfer(1, std::nullopt);
   original.record_request(start, start + 10s);
   EXPECT_EQ(copy.get_resend_time(start + 300ms), start + 10'300ms);
+  // The request may be the resubmission of an earlier call, whose wait then counts from the start.
+  EXPECT_LE(copy.get_resend_time(start - 300ms), start + 10s);
 }
 
 TEST(OpenTransfersTest, PollsDoNotWaitForOneAnother) {
