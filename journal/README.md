@@ -138,6 +138,7 @@ time. [docs/](../docs/architecture.md) describes the current product. Some entri
 | [release-figures](release-figures.md) | Every figure of release 1.0.0, with its hosts and commits |
 | [figures-of-1.1.0](figures-of-1.1.0.md) | The one-host figures of release 1.1.0 |
 | [interface-speed](interface-speed.md) | Files, the gateway, Python and the audit in 1.3.0, and what still limits them |
+| [interface-speed-of-version-5](interface-speed-of-version-5.md) | Files, the gateway, Python and single requests in 1.4.0, beside release 1.3.0 |
 | [python-backlog](python-backlog.md) | Backlogs, resubmissions, feeds and balances in the Python client |
 | [one-host-comparison](one-host-comparison.md) | The new data path against 1.0.0 on one host, and a misbehaving member |
 | [throughput](throughput.md) | The first tuning of throughput and latency |
