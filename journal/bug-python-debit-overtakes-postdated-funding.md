@@ -11,6 +11,9 @@ That batch has no entry before its time, so its successors are out of order unti
 
 **Cost.** The rest of the list waits, and times out with the funding if that is further ahead than `timeout`. A host whose clock is slow sends one batch per time of a funding.
 
+**A regression.** The first fix kept splitting batches after the funding's time had come. A tester's list of 12,000 alternating fundings and debits, dated 4 s ahead, took over 40 s instead of 0.8, and another thread's payment timed out.
+The queue now forgets a funding's time once it is within those 2.5 s (`test_funding_has_a_batch_of_its_own_only_while_it_is_postdated`).
+
 **What remains.** A client whose clock is over 2.5 s ahead of the ledger can miss such a funding. C++ has [its own fix](bug-postdated-funding-in-chains.md).
 
 **Test.** `test_debit_waits_for_the_postdated_funding_of_its_list` in `tests/integration/test_python_postdated_order.py`.

@@ -24,6 +24,9 @@ The message key of version 4 still comes from the literal scan, so earlier frame
 - A recorded resend has no key for unreadable identifiers.
 - In an encoding such as ISO 8859-5, a new plain payment gets AM05 if it differs only in non-ASCII identifiers from a recent payment with an identity and its amount.
 
+**A regression.** A tester found that the fast path took the last date of a pacs.009, even that of its underlying transfer, while the tokenizer took the transaction's. A message with a comment and its copy then had different keys, and both paid.
+The fast path now yields to the tokenizer if an `Undrlyg` or `SplmtryData` element precedes its result.
+
 **Tests.** `PlainPaymentTest`, `ResendRaceTest`, and the expected failure in `test_unreadable_plain_copies.py`.
 
 **Cost.** In `measure_payments`, with the old and the new binary sharing one core of a busy machine, in two pairs of runs: the execution thread's time per payment is within 1.3% (1.3 to 1.4 µs with an identity, 2.6 µs for a plain one).

@@ -196,6 +196,10 @@ std::optional<std::string_view> ElementScanner::scan_literal_text(std::string_vi
     offset = text_.find('>', end_tag_offset);
     if (offset == npos) return std::nullopt;
   }
+  // These repeat names of the transaction, and follow its own elements.
+  const std::string_view prefix = text_.substr(0, value.empty() ? 0 : value.data() - text_.data());
+  if (find_substring(prefix, "Undrlyg") != npos || find_substring(prefix, "SplmtryData") != npos)
+    return std::nullopt;
   return value;
 }
 

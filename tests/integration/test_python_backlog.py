@@ -4,6 +4,7 @@ import gc
 import threading
 from concurrent.futures import wait
 from dataclasses import replace
+from datetime import datetime, timedelta, timezone
 from unittest.mock import Mock
 from uuid import uuid4
 
@@ -35,6 +36,15 @@ def add_submission(queue, fields, condition=b""):
 
 def create_receipt(outcome=Outcome.SETTLED):
     return Mock(leaf_bytes=bytes([outcome]).ljust(-OUTCOME_OFFSET, b"\0"))
+
+
+@pytest.mark.parametrize("lead_hours, expected_size", [(1, 1), (0, 4)])
+def test_funding_has_a_batch_of_its_own_only_while_it_is_postdated(monkeypatch, lead_hours, expected_size):
+    monkeypatch.setattr(SubmissionQueue, "_run_timer", Mock())
+    queue = SubmissionQueue(0, threading.Event(), UnavailableError)
+    for funding in [add_submission(queue, bytes([index])) for index in range(4)][::2]:
+        funding.funding_time = datetime.now(timezone.utc) + timedelta(hours=lead_hours)
+    assert len(queue.take_batch()) == expected_size
 
 
 def test_resubmissions_in_a_backlog_are_not_sent(shared_cluster, monkeypatch):

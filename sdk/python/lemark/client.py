@@ -43,7 +43,7 @@ from .reader import read_reference, read_status
 from .receipt import Receipt
 from .resend_status import resolve_resend_status
 from .signed_transfer import read_payload
-from .submission import ResultCallback, Submission, TransferSequence
+from .submission import MAX_CURRENT_LEAD, ResultCallback, Submission, TransferSequence
 from .submitter import Submitter
 from .transfer import (
     Operation,
@@ -504,7 +504,6 @@ class Client:
         elif transfer.created_at is None or is_uuid(transfer.reference):
             submission.condition = CHECKED_CONDITION
         submission.has_created_at = transfer.created_at is not None
-        # The other half is a margin for this host's clock.
-        if self._is_funding(transfer) and created_at > datetime.now(timezone.utc) + _MAX_CLOCK_SKEW / 2:
+        if self._is_funding(transfer) and created_at > datetime.now(timezone.utc) + MAX_CURRENT_LEAD:
             submission.funding_time = created_at
         return submission

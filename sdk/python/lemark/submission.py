@@ -3,13 +3,16 @@
 import threading
 from collections.abc import Callable
 from dataclasses import dataclass, field
-from datetime import datetime
+from datetime import datetime, timedelta
 from typing import Any
 
 from .answers import Answer
 from .batch_attempts import BatchAttempts
 from .errors import InvalidArgumentError, LemarkError, LostEntriesError
 from .receipt import Receipt
+
+# Half of the time by which created_at may be ahead of the ledger. The rest is a margin for this host's clock.
+MAX_CURRENT_LEAD = timedelta(seconds=2.5)
 
 # Called once per submission, with its `key`, on a thread of the submitter. One callback serves many
 # submissions, because a closure for each would add to the garbage collector's work.
@@ -44,8 +47,8 @@ class Submission:
     sequence: TransferSequence
     deadline: float = 0.0
     has_created_at: bool = True  # Otherwise the library has chosen it.
-    # The created_at of a postdated funding. A batch has one value, since any entry of it would let the
-    # later batches pass the funding.
+    # The created_at of a postdated funding. Until that is current, a batch has one value, since any entry of
+    # it would let the later batches pass the funding.
     funding_time: datetime | None = None
     is_resolved_by_caller: bool = False  # The result can have a skip_reason.
     expiry_error: LemarkError | None = None  # Replaces the result EXPIRED.

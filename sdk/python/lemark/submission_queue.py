@@ -5,13 +5,14 @@ import threading
 import time
 from collections import deque
 from collections.abc import Callable, Iterable
+from datetime import datetime, timezone
 from itertools import chain
 
 from .answers import Answer, Status
 from .errors import UnavailableError
 from .leaf import OUTCOME_OFFSET, Outcome
 from .receipt import Receipt
-from .submission import ResultThread, Submission
+from .submission import MAX_CURRENT_LEAD, ResultThread, Submission
 from .transfer import MAX_BATCH_BYTES, MAX_BATCH_TRANSFER_COUNT
 
 _MAX_QUEUE_BYTES = 16 << 20
@@ -113,11 +114,14 @@ class SubmissionQueue:
         queue, latest_submissions = self._submissions, self._latest_submissions
         batch: list[Submission] = []
         batch_bytes = _BATCH_OVERHEAD_BYTES
+        max_current_time = datetime.now(timezone.utc) + MAX_CURRENT_LEAD
         if queue:
             self._changed.notify_all()
         while queue and len(batch) < MAX_BATCH_TRANSFER_COUNT:
             if not (submission := queue[0]).is_answered:
                 batch_bytes += len(submission.record) + len(submission.condition)
+                if submission.funding_time is not None and submission.funding_time <= max_current_time:
+                    submission.funding_time = None
                 has_other_time = batch and submission.funding_time != batch[0].funding_time
                 if batch_bytes > MAX_BATCH_BYTES or has_other_time:
                     break

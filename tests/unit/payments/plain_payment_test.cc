@@ -163,6 +163,20 @@ TEST(PlainPaymentTest, ScannerReturnsTheParsedTextOrNothingInAnyEncoding) {
   }
 }
 
+TEST(PlainPaymentTest, ScannerIgnoresTheElementsOfNestedParts) {
+  for (const char* parent : {"UndrlygFICdtTrf", "UndrlygCstmrCdtTrf", "SplmtryData"}) {
+    for (const char* comment : {"", "<!--c-->"}) {
+      const std::string payload = fmt::format(
+          "<Document>{1}<CdtTrfTxInf><IntrBkSttlmDt>2027-01-02</IntrBkSttlmDt><{0}><PmtId><TxId>T</TxId></"
+          "PmtId>"
+          "<IntrBkSttlmDt>2027-01-01</IntrBkSttlmDt></{0}></CdtTrfTxInf></Document>",
+          parent, comment);
+      EXPECT_EQ(ElementScanner(payload).scan_settlement_date(), "2027-01-02") << payload;
+      EXPECT_EQ(ElementScanner(payload).scan_payment_id("TxId"), "") << payload;
+    }
+  }
+}
+
 TEST(PlainPaymentTest, ScannerReportsNoAbsentElementInEbcdic) {
   EXPECT_EQ(ElementScanner(ebcdic_declaration_start).scan_payment_id("TxId"), std::nullopt);
 }
