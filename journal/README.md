@@ -92,6 +92,7 @@ time. [docs/](../docs/architecture.md) describes the current product. Some entri
 | [slow-leader-machine](slow-leader-machine.md) | Why a saturated leader compares its execution time with its followers', and why the replica thread has a higher weight |
 | [window-without-spare-voter](window-without-spare-voter.md) | Why transfers waited for seconds after the loss of a site, and why the windows then grow |
 | [drain-after-outage](drain-after-outage.md) | Why a client starts with a low window after an outage |
+| [figures-of-a-development-tree](figures-of-a-development-tree.md) | Three sites between 1.3.0 and 1.4.0, with etcd, feeds and 2,000 members |
 | [speed-of-version-5](speed-of-version-5.md) | Where the time goes in release 1.4.0, and what it reaches on three sites |
 | [stolen-time](stolen-time.md) | Why the leader leaves a machine whose hypervisor withholds its processors |
 | [three-sites](three-sites.md) | What limits real payments on separate machines |

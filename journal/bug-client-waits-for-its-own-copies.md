@@ -5,7 +5,7 @@ The figure gave it away: it is the banks' timer of 300 ms plus one commit. Only 
 
 **Cause.** A refusal pauses one client. The bank resubmits that client's transfers through the next one, which sends them, since they are not in flight. The first client then finds its oldest transfer in flight there, and waits for that receipt.
 Meanwhile its next transfers reach the age of 300 ms too. With more than one transfer per commit, that never ends.
-`CopyDelay` limits such waits, but [exempts a call](client-backlog.md#when-a-copy-is-sent) until its resend time. That time used the absolute difference of the two calls' ages, so it also exempted the earlier call.
+`CopyDelay` limits such waits, but [exempts a call](client-backlogs.md#when-a-copy-is-sent) until its resend time. That time used the absolute difference of the two calls' ages, so it also exempted the earlier call.
 
 **Fix.** The difference keeps its sign. An earlier call's waits count, and after 300 ms of them its client sends its queue.
 

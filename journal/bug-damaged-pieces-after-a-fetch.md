@@ -15,4 +15,4 @@ The silent end was not reproduced with a real process. Cause 2 fits its log: the
 The check reads the snapshot once, on all workers. A start with a usable snapshot still verifies runs only on use, and repairs them while it runs.
 A reader opens the file itself if there is no active one, and `Replica::load_ledger` is separate from the constructor, so nothing is destroyed before a reload.
 
-**Tests.** The scenario `any_damaged_pieces_cost_at_most_one_reload` (40 random sets of flipped, truncated and removed pieces of every kind), tests/integration/test_damaged_snapshot_pieces.py, and `LogStoreTest.ReadsFramesAfterAnAbortedReplay`. Cause 3 has no deterministic test.
+**Tests.** The scenario `any_damaged_pieces_cost_at_most_one_reload` (40 random sets of flipped, truncated and removed pieces of every kind), tests/integration/test_damaged_snapshot_pieces.py, and `LogStoreTest.ReadsFramesAfterAnAbortedReplay`. Cause 3 has no deterministic test. The integration test passed once under each sanitizer, but is not among their regular tests.

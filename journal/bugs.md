@@ -377,6 +377,7 @@ Each entry records one bug of release 1.1.0 or later: who found it, how it showe
 | [validator-history-outdated](bug-validator-history-outdated.md) | The validator depended on a current `history.txt` |
 | [verdicts-with-a-compromised-replica](bug-verdicts-with-a-compromised-replica.md) | What the validator misses or misjudges with a compromised replica |
 | [postdated-funding-in-chains](bug-postdated-funding-in-chains.md) | In C++, a debit overtook the postdated funding of its list |
+| [client-waits-for-its-own-copies](bug-client-waits-for-its-own-copies.md) | A client stayed one resubmission interval behind |
 | [read-exclusions-without-polls](bug-read-exclusions-without-polls.md) | A balance read kept asking the replica that forged it |
 | [restore-with-long-trace](bug-restore-with-long-trace.md) | A restore before a long trace made the verdict `invalid` |
 | [second-restore-charges-replica](bug-second-restore-charges-replica.md) | A second restore, or an early copy, charged a correct replica |

@@ -107,3 +107,15 @@ The edits of this table are the reviewer's own, and only add assertions, cases o
 | `longer_overload_spares_member_at_a_shared_origin` | Not restored: the client that ignores redirects is a known issue |
 | Origin's window | Not restored: the test follows a setting of the product |
 | Overload scenarios | Not reviewed here: their seeds belong to the work on flow control |
+
+## The work on backlogs
+
+A tester, a model that wrote none of these changes, read them.
+
+| Change | Verdict |
+|---|---|
+| The mock cluster's status answers follow the nearest replica's (50acd4c7) | **Slightly weaker.** The assertions are the same, but five fixtures drop surplus polls, which could hide a wrong change of origin. Not remedied |
+| The new test of damaged pieces is not among the sanitizers' tests (0b22e910) | **Weaker** than when it was written. It has since passed once under each. Not remedied |
+| The fork test accepts a replay that a disk carries past the gap (959a276b) | Looser but sound: that replay must reach the last receipt |
+| Replicas with a fake clock are awaited (c20dd1f2); the stream checker has no exemption for candidates (ec593202); Python's queue limit (10f421fc) | Stricter |
+| 2c41a06a, 2c5552d7, and the edited tests of 1f15330e, ae9b52b3, 52bc49a3 and 0319b4d7 | Equal |

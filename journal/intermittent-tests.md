@@ -68,3 +68,8 @@ One such wait in `test_clock_steps.py` is removed: its r0 is 10 days behind the 
 
 **Unexplained.** `test_small_steps_of_running_replicas_expire_no_transfer` once found no leader for 120 s, and its logs were not kept. Its rolling restart lacked the wait for health.
 But 30 repetitions on two busy cores and 58 such restarts on one core all had a leader, so that is not shown to be the cause. An exit of a replica would now fail the teardown with its log.
+
+## Beside a load average of 200
+
+`test_many_flagged_messages_with_equal_content_are_matched_in_linear_time` passed its command's timeout of 120 s once. Under similar load it then took 43 s, and 55 s with the earlier programs. It is unchanged.
+`test_recovered_ledger_passes_audits_and_the_next_recovery` [failed twice](bug-audit-after-fork.md#open-new-replicas-stayed-unhealthy-once), for an unknown cause. It passed 24 of 24 later runs, twelve at a time.

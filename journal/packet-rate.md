@@ -66,7 +66,7 @@ The allowance was meant to remove the first second's higher p99. That stayed at 
 
 ## Results against the roofline
 
-[docs/performance.md](../docs/performance.md#three-sites) has the figures of 17beb3c. Its highest rates for 60 s, at any latency:
+Commit 17beb3c had these highest rates for 60 s, at any latency:
 
 | Traffic | Receipts/s | Bound | Share |
 |---|---|---|---|

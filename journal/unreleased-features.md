@@ -21,4 +21,4 @@ The journal's entries about that work describe that tree.
 | The pause and the late `expired` after a recovery; the configuration count in salts | They change results of version 4, so they must be made again under version 5 | [finality-across-recovery](finality-across-recovery.md), [configuration-count-in-salts](configuration-count-in-salts.md) |
 | JSON escaping by hand in `watch`; six fuzz targets | The first is a library's job, and the second mostly cover the features | [interface-speed](interface-speed.md) |
 
-The figures of three sites in `docs/performance.md` were measured with the first three changes of flow control in that table, and have not been measured without them.
+[That tree's figures on three sites](figures-of-a-development-tree.md) include the first three changes of flow control in that table.

@@ -89,7 +89,7 @@ Its cost is up to 50 ms more for small members during an overload. `BacklogUsesC
 
 The last question is what release 1.3.0 reaches in runs of 60 s and 10 minutes, beside 1.2.0 and etcd. Three sets of 13 machines share those runs, and each comparison stays within one set.
 
-Commit 33bcc0cd at full size, for 60 s. Each column is the run with the median p99 of three. These machines were faster than those of the first table, so only [the runs beside 1.2.0](../docs/performance.md#three-sites) compare versions.
+Commit 33bcc0cd at full size, for 60 s. Each column is the run with the median p99 of three. These machines were faster than those of the first table, so only [the runs beside 1.2.0](figures-of-a-development-tree.md) compare versions.
 
 | ms, as median / 90% / 99% | Limit | 25,000/s | 100,000/s |
 |---|---|---|---|
